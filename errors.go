@@ -76,7 +76,7 @@ var (
 	ErrRecursion = outcome.ErrRecursion
 )
 
-// Retryable reports whether err was caused by a refusal, in this call or in one
+// Retryable reports whether err was caused by a refusal or by state.ErrAborted, in this call or in one
 // that it made, so that the same work may succeed later. Unless err also matches
 // ErrRefused, part of the work has been done.
 func Retryable(err error) bool { return outcome.Retryable(err) }

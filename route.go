@@ -55,6 +55,18 @@ func Timeout(d time.Duration) RouteOption {
 	return RouteOption{func(r *decl.Route) { r.Timeout = d }}
 }
 
+// Atomic makes each request of a route one transaction, as if the handler ran inside state.Atomically.
+// It commits if the handler answers with a status below 400, and with no gRPC or Connect error.
+// Any other answer is sent as it is, and nothing is written.
+//
+// The answer to a request with an idempotency key is stored by the write that commits. So after a
+// crash its retry gets either that answer or the outcome "aborted", which means that nothing was
+// written. The response is sent whole once the transaction is decided: its body may have 256 KiB,
+// Flush does nothing, and Hijack fails.
+func Atomic() RouteOption {
+	return RouteOption{func(r *decl.Route) { r.Atomic = true }}
+}
+
 // CallerHeader names a request header in which a proxy that you trust puts the
 // caller's stable identity. On every route of the program, idempotency keys are
 // then the caller's own, and a retry gets its answer even with new credentials.

@@ -124,6 +124,12 @@ func (x *exchange) judge(r *http.Response) attempt {
 			return attempt{answer: r}
 		}
 		again = false
+	case "aborted":
+		// It is final for the key, so it settles any doubt about earlier attempts.
+		if !followed && r.Header.Get("Placewell-Retryable") != "true" {
+			return attempt{answer: r}
+		}
+		again = x.key == ""
 	case "refused":
 		if r.Header.Get("Placewell-Retryable") != "false" {
 			break
@@ -156,8 +162,9 @@ func (x *exchange) judge(r *http.Response) attempt {
 	defer r.Body.Close()
 	text, _ := io.ReadAll(io.LimitReader(r.Body, 512)) // the status says enough without it
 	seconds, _ := strconv.ParseUint(r.Header.Get("Retry-After"), 10, 16)
-	return attempt{
-		cause: fmt.Errorf("%s: %s", r.Status, bytes.TrimSpace(text)),
-		again: again, retryAfter: time.Duration(seconds) * time.Second,
+	cause := fmt.Errorf("%s: %s", r.Status, bytes.TrimSpace(text))
+	if outcomeOf(r) == "aborted" && !followed {
+		cause = fmt.Errorf("%w: %w", ErrAborted, cause)
 	}
+	return attempt{cause: cause, again: again, retryAfter: time.Duration(seconds) * time.Second}
 }

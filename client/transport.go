@@ -5,8 +5,8 @@
 //	c := &http.Client{Transport: &client.Transport{}}
 //	response, err := c.Post("https://api.example.com/orders", "application/json", order)
 //
-// A response is final. An error matches ErrRefused if nothing ran, and otherwise
-// ErrUnknown. Bodies are held in memory, so use a plain transport to stream uploads.
+// A response is final. An error matches ErrRefused if nothing ran, ErrAborted if an Atomic route wrote nothing,
+// and otherwise ErrUnknown. Bodies are held in memory, so use a plain transport to stream uploads.
 package client
 
 import (
@@ -48,7 +48,7 @@ const (
 	longestPause = 2 * time.Second
 )
 
-// Each error of a Transport matches one of these, which are package placewell's.
+// Each error of a Transport matches one of these, which are those of packages placewell and state.
 var (
 	// ErrRefused means that no attempt ran anything.
 	ErrRefused = outcome.ErrRefused
@@ -56,6 +56,10 @@ var (
 	// That includes a key that was used with other credentials, and any failure to
 	// follow the redirect of a request with a key.
 	ErrUnknown = outcome.ErrUnknown
+	// ErrAborted means that the request's route is Atomic, and that a conflict or a fault kept its
+	// transaction from writing anything. To try again, send it with a new key. The Transport does not,
+	// since the handler may have run, and may have had effects outside its transaction.
+	ErrAborted = outcome.ErrAborted
 )
 
 // Error is the error of a request that got no answer.
@@ -63,7 +67,7 @@ type Error struct {
 	// Key is the request's idempotency key, if it had one. Sending the request again
 	// with it is safe, and "placewell lookup" says what became of it.
 	Key string
-	// Err matches ErrRefused or ErrUnknown, and the last attempt's cause.
+	// Err matches ErrRefused, ErrAborted or ErrUnknown, and the last attempt's cause.
 	Err error
 	// RequestID is for "placewell why". It is that of the first attempt that was told unknown, or
 	// else of the last that a gateway answered, and is empty if none did.
@@ -311,6 +315,9 @@ func (x *exchange) wait(atLeast time.Duration) error {
 
 func (x *exchange) failure(cause error) error {
 	key := cmp.Or(x.key, x.chainKey)
+	if errors.Is(cause, ErrAborted) {
+		return &Error{key, cause, x.requestID}
+	}
 	if x.doubt || x.chainKey != "" {
 		return &Error{key, outcome.Unknown("%w", cause), x.requestID}
 	}

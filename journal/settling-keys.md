@@ -28,5 +28,5 @@ ID, another fingerprint, no wait for a running attempt, and replacing any answer
 
 ## The example
 
-A table cannot be listed, so `examples/booking` keeps its open bookings in 16 records. Its sweeper first waited and then swept, and under the shifting layout of `placewelltest` it never
+A table cannot be listed, so `examples/settle` keeps its open bookings in 16 records. Its sweeper first waited and then swept, and under the shifting layout of `placewelltest` it never
 swept at all, because its module moved before each wait had ended.

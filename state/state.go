@@ -11,8 +11,8 @@
 //		return nil
 //	})
 //
-// Each operation on one key is atomic, durable and linearizable. There are no
-// transactions across keys. The context must come from Placewell: the one given
+// Each operation on one key is atomic, durable and linearizable. Atomically makes
+// several into one transaction. The context must come from Placewell: the one given
 // to a module, a method or a handler.
 //
 // An error that matches placewell.ErrRefused means that nothing was written. One
@@ -29,6 +29,9 @@ import (
 // ErrDelete deletes the record, if the function given to Update returns it.
 // Update then returns the zero value and no error.
 var ErrDelete = table.ErrDelete
+
+// ErrExists is the cause of Insert's error if the key has a record.
+var ErrExists = table.ErrExists
 
 // ErrBadCursor is the cause of Scan's error if its cursor is malformed.
 var ErrBadCursor = table.ErrBadCursor
@@ -55,6 +58,17 @@ func NewTable[T any](name string, options ...Option) *Table[T] {
 // Get returns the value of key, or the zero value and false if there is none.
 func (t *Table[T]) Get(ctx context.Context, key string) (value T, exists bool, err error) {
 	return table.Get[T](ctx, t.declaration, key)
+}
+
+// Peek is Get for a value that may be a moment old. It never waits for a transaction, and so may miss
+// one that has just committed. Inside a transaction it causes no conflict, and does not see that one's writes.
+func (t *Table[T]) Peek(ctx context.Context, key string) (value T, exists bool, err error) {
+	return table.Peek[T](ctx, t.declaration, key)
+}
+
+// Insert sets the value of a key that has none. Otherwise it changes nothing, and its error matches ErrExists.
+func (t *Table[T]) Insert(ctx context.Context, key string, value T) error {
+	return table.Insert(ctx, t.declaration, key, value)
 }
 
 // Put sets the value of key. Like Update, it keeps the fields that only another

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/manager/admin"
 )
 
@@ -17,6 +18,8 @@ type routeTime struct {
 	Pattern string `json:"pattern"`
 	// Time is null if no request has been sampled.
 	Time *admin.RouteTime `json:"time"`
+	// Contended names the keys that any route's transactions queue for, and says what to do.
+	Contended []string `json:"contended,omitempty"`
 }
 
 func latencyCommand() *cobra.Command {
@@ -30,17 +33,19 @@ A module's time is in its own code, running or waiting, without its calls and ta
 Of calls that overlap, the one that ends last is charged. The other parts are:
 
   (network)  between processes, with the queues at both ends and the gateway's own work
-  (store)    operations on tables
-  (ledger)   claiming the idempotency key, and storing the answer
+  (store)    operations on tables and counters, with their waits for transactions
+  (ledger)   claiming the idempotency key, and storing the answer or committing
   (queue)    waiting for a turn at an overloaded gateway
-  (untimed)  the rest of a request that makes too many calls to time`,
+  (untimed)  the rest of a request that makes too many calls to time
+
+If transactions queue for a key, the last lines name it and say what to do.`,
 		Args: cobra.MaximumNArgs(1),
 	}, func(ctx context.Context, o operator) ([]routeTime, error) {
 		status, err := o.Status(ctx)
 		routes, wanted := []routeTime{}, strings.Join(o.args, "")
 		for _, r := range status.Routes {
 			if strings.Contains(r.Pattern, wanted) {
-				routes = append(routes, routeTime{r.Pattern, r.Time})
+				routes = append(routes, routeTime{r.Pattern, r.Time, contendedKeys(status.Notices)})
 			}
 		}
 		if err == nil && len(routes) == 0 {
@@ -48,6 +53,15 @@ Of calls that overlap, the one that ends last is charged. The other parts are:
 		}
 		return routes, err
 	}, showTimes)
+}
+
+func contendedKeys(notices []notice.Notice) (texts []string) {
+	for _, n := range notices {
+		if n.Kind == notice.KeyContended && !slices.Contains(texts, n.Text) {
+			texts = append(texts, n.Text)
+		}
+	}
+	return texts
 }
 
 func showTimes(out io.Writer, routes []routeTime) {
@@ -71,6 +85,9 @@ func showTimes(out io.Writer, routes []routeTime) {
 			t.row("  "+p.Name(), fmt.Sprintf("%.2f", p.MS), fmt.Sprintf("%.0f%%", 100*p.MS/r.Time.MeanMS))
 		}
 		t.end()
+	}
+	for _, text := range routes[0].Contended {
+		fmt.Fprintln(out, printable(text))
 	}
 }
 

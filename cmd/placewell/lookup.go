@@ -75,6 +75,8 @@ func storyOf(v ledger.Verdict) keyStory {
 		s.Outcome, s.Meaning = "unused", "nothing has run under this key, unless it has expired or belongs to another --caller"
 	case v.Standing == ledger.Running:
 		s.Outcome, s.Meaning = "running", "its first attempt is within its deadline"
+	case err == nil && answer.Outcome == relay.Aborted:
+		s.Outcome, s.Meaning = "aborted", "its transaction wrote nothing, and it will not run again"
 	case v.Version == 0:
 		s.Meaning = "it was claimed and its gateway never recorded an end; it may have run, once, and will not run again"
 	case err == nil && answer.Outcome == relay.Done:

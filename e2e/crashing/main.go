@@ -1,4 +1,4 @@
-// Crashing is the booking example, in which a request's ID can name a point at which to stop,
+// Crashing is examples/settle, in which a request's ID can name a point at which to stop,
 // such as "exit-before-bank.Charge" or "hang-after-books.Record". An underscore and any text may follow.
 package main
 
@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"github.com/placewell/placewell"
-	"github.com/placewell/placewell/examples/booking/freight"
+	"github.com/placewell/placewell/examples/settle/freight"
 	"github.com/placewell/placewell/internal/agent/decl"
 )
 

@@ -1,15 +1,54 @@
-// Booking reserves space on a ship, charges the customer and records the booking. It may crash
-// between any two of those, and still each booking is finished, paid for once, and answered.
+// Booking takes space on each of its sailings, debits the customer's credit and records the booking, in three
+// modules. Wherever those run, and whatever crashes, either all of that happens or none of it does.
 //
 //	go run .
-//	curl -X POST -H 'Idempotency-Key: trip-1' 'localhost:8080/bookings/lisbon?customer=ada'
+//	for what in space/lisbon space/santos credit/ada; do curl -X POST localhost:8080/$what/1000; done
+//	curl -H 'Idempotency-Key: trip-1' -d '{"Customer":"ada","Sailings":["lisbon","santos"],"TEU":2}' localhost:8080/bookings
 //
-// Package freight has the program, and says how it works.
+// booking.go has the booking. This file declares the program, and adds an office that supplies the space and the credit.
 package main
 
 import (
+	"fmt"
+	"net/http"
+	"strconv"
+
 	"github.com/placewell/placewell"
-	"github.com/placewell/placewell/examples/booking/freight"
+	"github.com/placewell/placewell/state"
 )
 
-func main() { placewell.Main(freight.Modules...) }
+var modules = []placewell.Module{
+	placewell.Define("desk", placewell.New[desk], placewell.Route("POST /bookings", (*desk).book, placewell.Atomic())),
+	placewell.Define("inventory", placewell.New[inventory], placewell.Bind(reserve, (*inventory).reserve)),
+	placewell.Define("billing", placewell.New[billing], placewell.Bind(debit, (*billing).debit)),
+	placewell.Define("office", placewell.New[office],
+		placewell.Route("POST /{counter}/{key}/{amount}", (*office).give),
+		placewell.Route("GET /{counter}/{key}", (*office).show)),
+}
+
+func main() { placewell.Main(modules...) }
+
+var counters = map[string]*state.Counter{"space": space, "credit": credit}
+
+type office struct{}
+
+func (*office) give(w http.ResponseWriter, r *http.Request) {
+	counter := counters[r.PathValue("counter")]
+	amount, err := strconv.ParseUint(r.PathValue("amount"), 10, 32)
+	if counter == nil || err != nil {
+		http.NotFound(w, r)
+	} else if err := counter.Give(r.Context(), r.PathValue("key"), int64(amount)); err != nil {
+		placewell.Fail(w, r, err)
+	}
+}
+
+func (*office) show(w http.ResponseWriter, r *http.Request) {
+	counter := counters[r.PathValue("counter")]
+	if counter == nil {
+		http.NotFound(w, r)
+	} else if least, most, err := counter.Bounds(r.Context(), r.PathValue("key")); err != nil {
+		placewell.Fail(w, r, err)
+	} else {
+		fmt.Fprintln(w, "from", least, "to", most)
+	}
+}

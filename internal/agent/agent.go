@@ -20,6 +20,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/agent/timing"
 	"github.com/placewell/placewell/internal/agent/traffic"
+	"github.com/placewell/placewell/internal/agent/txn"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/failure"
 	"github.com/placewell/placewell/internal/cluster/notice"
@@ -71,6 +72,8 @@ type Agent struct {
 	host    *host.Host
 	graph   *traffic.Graph
 	session *table.Session
+	// data is the store as the program's own operations use it.
+	data kv.Store
 	// samplers is indexed by route.
 	samplers []timing.Sampler
 	lease    processLease
@@ -122,7 +125,8 @@ func New(config Config) *Agent {
 	a.notices.Changed = config.Changed
 	a.stopping, a.stop = context.WithCancel(context.Background())
 	a.versionState.Store(newVersionState(a.stopping, config.Version))
-	a.session = table.NewSession(table.Config{Store: config.Store, Version: config.Version, Gate: a.gate, Begun: beginOperation, Author: a.authorOf})
+	a.data = txn.WatchQueues(config.Store, &a.notices)
+	a.session = table.NewSession(table.Config{Store: a.data, Version: config.Version, Gate: a.gate, Begun: beginOperation, Author: a.authorOf})
 	a.host = host.New(host.Config{
 		Modules: program.Description.Modules, Resumable: program.Description.Resumable, Draining: a.stopping,
 		Open: a.open, Started: a.startTasks, Drain: a.awaitLocalCalls, Close: a.close,

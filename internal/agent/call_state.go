@@ -11,6 +11,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/timing"
 	"github.com/placewell/placewell/internal/agent/traffic"
 	"github.com/placewell/placewell/internal/agent/travel"
+	"github.com/placewell/placewell/internal/agent/txn"
 	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/sleep"
@@ -48,6 +49,7 @@ type callCleanup struct {
 	scope  *scope
 	span   spans.Span
 	timed  *timing.Span
+	txn    *txn.Scope
 	// recursive is the scope of a call that is counted in a recursion.
 	recursive *scope
 	listed    *cancellable
@@ -56,6 +58,9 @@ type callCleanup struct {
 func (t *callCleanup) release(err *error) {
 	if t.recursive != nil {
 		t.recursive.endRecursiveCall(err)
+	}
+	if t.txn != nil {
+		t.txn.Leave(*err)
 	}
 	if t.meter != nil {
 		t.meter.EndCall(t.paused)
@@ -75,7 +80,7 @@ func (t *callCleanup) release(err *error) {
 // begin looks for a replica here, or else says why the call is not made.
 func (c *callState) begin(ctx context.Context, m *decl.Method) (err error) {
 	from, ok := ctx.(*frame)
-	if ok && !from.scope.metadata.traced() && !from.scope.timed.Open() {
+	if ok && !from.scope.metadata.traced() && !from.scope.timed.Open() && from.scope.txn == nil {
 		c.scope = from.scope
 	} else if from, err = c.derive(ctx, m); err != nil {
 		return err
@@ -134,7 +139,7 @@ func (c *callState) checkScope() error {
 }
 
 // derive finds the caller's frame and the call's scope, for a context that the program
-// has wrapped, or that is traced or timed.
+// has wrapped, or that is traced, timed or in a transaction.
 func (c *callState) derive(ctx context.Context, m *decl.Method) (*frame, error) {
 	from := frameOf(ctx)
 	if m == nil {
@@ -150,8 +155,15 @@ func (c *callState) derive(ctx context.Context, m *decl.Method) (*frame, error) 
 	if to := outer.agent.bound(m); to != nil && outer.timed.Open() {
 		c.cleanup.any, c.cleanup.timed = true, outer.timed.Child(to.module)
 	}
+	if caller := txn.Of(ctx); caller != nil {
+		entered, err := caller.Enter()
+		if err != nil {
+			return nil, fmt.Errorf("calling %s: %w", m.Name, err)
+		}
+		c.cleanup.any, c.cleanup.txn = true, entered
+	}
 	inherited := done == from.Done()
-	if inherited && md == outer.metadata && c.cleanup.timed == nil {
+	if inherited && md == outer.metadata && c.cleanup.timed == nil && c.cleanup.txn == outer.txn {
 		c.scope = outer
 		return from, nil
 	}
@@ -164,10 +176,10 @@ func (c *callState) derive(ctx context.Context, m *decl.Method) (*frame, error) 
 		}
 	}
 	a := outer.agent
-	s := &scope{agent: a, request: outer.request, parent: ctx, lease: a.lease.term.Load().ctx, metadata: md, timed: c.cleanup.timed}
+	s := &scope{agent: a, request: outer.request, parent: ctx, lease: a.lease.term.Load().ctx, metadata: md, timed: c.cleanup.timed, txn: c.cleanup.txn}
 	c.scope = s
 	if inherited {
-		s.lease, s.inherits = outer.lease, outer
+		s.lease = outer.lease
 		s.watched.Store(outer.watched.Load()) // Done has set it
 		s.bare.Store(outer.bare.Load())
 	} else {

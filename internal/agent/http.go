@@ -14,6 +14,7 @@ import (
 
 	"github.com/placewell/placewell/internal/agent/host"
 	"github.com/placewell/placewell/internal/agent/spans"
+	"github.com/placewell/placewell/internal/agent/txn"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/transport/relay"
 )
@@ -27,20 +28,26 @@ var errCutShort = errors.New("the stream was ended because its replica was stopp
 // errOwnStatus has admit count a handler's own 5xx answer as a failure. The answer stands.
 var errOwnStatus = errors.New("the handler answered with a server error")
 
-func (a *Agent) serveHTTP(ctx context.Context, x *relay.Exchange) (result relay.Result, _ error) {
+func (a *Agent) serveHTTP(ctx context.Context, x *relay.Exchange) (result relay.Result, err error) {
 	routes := a.config.Program.Routes
 	if x.Route < 0 || x.Route >= len(routes) {
 		return relay.Result{}, outcome.Refused("the program has no route %d", x.Route)
 	}
 	e := a.enter(x.Version(), true)
 	route := &routes[x.Route]
+	var transaction *txn.Scope
+	if route.Atomic {
+		if transaction, err = a.transactionOf(ctx, x); err != nil {
+			return relay.Result{}, err
+		}
+	}
 	w := &response{Exchange: x}
 	end, err := a.admit(ctx, e, a.graph.Route(x.Route).HandlerEntry(route.Module), 0, route.Pattern, func(f *frame, replica *host.Replica) error {
 		w.scope, w.ending, w.handler = f.scope, replica.Ending, replica.Handlers[x.Route]
 		f.scope.request.handler, f.scope.request.exchange, x.Waits = f, x, &f.at.Node.Waits
 		setID(&f.scope.request.failures, x.RequestID())
 		w.startTiming()
-		w.keyParam = route.KeyParam
+		w.keyParam, f.scope.txn = route.KeyParam, transaction
 		err := x.Run(f, &f.scope.own, w)
 		if failure := f.scope.request.failure.Load(); failure != nil {
 			return *failure
@@ -62,27 +69,37 @@ func (a *Agent) serveHTTP(ctx context.Context, x *relay.Exchange) (result relay.
 	if w.unhook != nil {
 		w.unhook()
 	}
-	w.stopTiming()
-	defer func() {
-		if w.recordRequest(result, end); w.span != nil {
-			w.span.End(w.ended(result))
-		}
-	}()
-	switch {
-	case err != nil:
+	if err != nil {
 		return relay.Result{}, a.locate(err)
+	}
+	result = w.result(end)
+	if transaction != nil {
+		result = w.decide(ctx, result, &end)
+	}
+	w.stopTiming()
+	w.recordRequest(result, end)
+	if w.span != nil {
+		w.span.End(w.ended(result))
+	}
+	return result, nil
+}
+
+// result judges a request whose handler has run.
+func (w *response) result(end ending) relay.Result {
+	a := w.scope.agent
+	switch {
 	case end.lapsed || end.late != nil:
 		// The handler was cancelled, so what it wrote may be only a part.
-		return relay.Result{Outcome: relay.Unknown, Cause: a.cause(cmp.Or(end.err, end.late, errNoLease))}, nil
+		return relay.Result{Outcome: relay.Unknown, Cause: a.cause(cmp.Or(end.err, end.late, errNoLease))}
 	case w.cutShort.Load():
 		// The handler may have had more to send, so neither its client nor a replay may take this part for all.
-		return relay.Result{Outcome: relay.Unknown, Retryable: end.err == nil, Cause: a.cause(errCutShort)}, nil
+		return relay.Result{Outcome: relay.Unknown, Retryable: end.err == nil, Cause: a.cause(errCutShort)}
 	case end.err == nil && (!end.unknown || !w.reportsError()):
-		return relay.Result{Outcome: relay.Done}, nil
+		return relay.Result{Outcome: relay.Done}
 	case end.unknown || errors.Is(end.err, outcome.ErrUnknown) || w.scope.request.mayResume.Load():
-		return relay.Result{Outcome: relay.Unknown, Cause: a.cause(cmp.Or(end.err, outcome.ErrUnknown))}, nil
+		return relay.Result{Outcome: relay.Unknown, Cause: a.cause(cmp.Or(end.err, outcome.ErrUnknown))}
 	}
-	return relay.Result{Outcome: relay.Failed, Retryable: outcome.Retryable(end.err), Cause: a.cause(end.err)}, nil
+	return relay.Result{Outcome: relay.Failed, Retryable: outcome.Retryable(end.err), Cause: a.cause(end.err)}
 }
 
 // cause is what a client may be told of err.

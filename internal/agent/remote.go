@@ -34,7 +34,9 @@ func callRemote[A, R any](c *callState, b *decl.Bound[A, R], key string, arg A) 
 	to := &c.scope.agent.methods[c.site.Method]
 	request := buffer.Get(max(leastRoom, int(to.request.size.Load())))
 	defer request.Free()
-	request.B = c.appendHeader(request.B)
+	if request.B, err = c.appendHeader(request.B); err != nil {
+		return result, err
+	}
 	headerSize := len(request.B)
 	if request.B, err = b.Arg.Append(request.B, &arg); err != nil {
 		return result, travel.Copy(b.BadArg(err), c.scope)
@@ -57,14 +59,17 @@ func callRemote[A, R any](c *callState, b *decl.Bound[A, R], key string, arg A) 
 	return result, nil
 }
 
-func (c *callState) appendHeader(buf []byte) []byte {
+func (c *callState) appendHeader(buf []byte) (_ []byte, err error) {
 	s, e := c.scope, c.scope.versionState()
 	h := header{
 		route: c.site.Node.Route.Index, method: int(c.site.Method), version: e.version, cut: e.cut.Load(),
 		depth: c.depth, chain: s.request.chain, deadline: rpc.Stamp(s.parent.Deadline()),
 		metadata: s.metadata, span: s.metadata.encodedSpan(), requestID: s.request.failures.id, timed: c.cleanup.timed != nil,
 	}
-	return h.append(buf)
+	if s.txn != nil {
+		h.txn, err = c.departTransaction()
+	}
+	return h.append(buf), err
 }
 
 // exchange counts and sends a call that leaves the process, and returns its encoded result.
@@ -113,6 +118,11 @@ func (s *scope) send(target route.Target, request []byte, room *buffer.Buffer, t
 		var ok bool
 		if body, ok = timed.CutFrom(body); !ok {
 			return nil, "", outcome.Unknown("the reply's times were malformed")
+		}
+	}
+	if s.txn != nil {
+		if body, err = s.txn.CutReport(body, s); err != nil {
+			return nil, "", err
 		}
 	}
 	if flags&replySawUnknown != 0 {

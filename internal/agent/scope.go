@@ -11,6 +11,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/agent/timing"
 	"github.com/placewell/placewell/internal/agent/traffic"
+	"github.com/placewell/placewell/internal/agent/txn"
 	"github.com/placewell/placewell/internal/base/lifetime"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/transport/relay"
@@ -70,10 +71,10 @@ type scope struct {
 	parent   context.Context
 	lease    *lifetime.Context
 	metadata *metadata
-	// inherits is the scope with which it ends, if it has no end of its own.
-	inherits *scope
 	// timed is nil unless the request is sampled, and is set before the scope is used.
 	timed *timing.Span
+	// txn is nil outside a transaction, and is set before the scope is used.
+	txn *txn.Scope
 	// frames has one for each of the Frames that its entry had when the scope began.
 	// They are made together, so that a call allocates nothing.
 	frames []frame
@@ -226,6 +227,8 @@ func (f *frame) Value(key any) any {
 		return f.scope.metadata
 	case table.SessionKey:
 		return f.scope.agent.session
+	case txn.Key:
+		return f.scope.txn
 	case outcome.WitnessKey:
 		return f.scope.request
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/timing"
 	"github.com/placewell/placewell/internal/agent/traffic"
 	"github.com/placewell/placewell/internal/agent/travel"
+	"github.com/placewell/placewell/internal/agent/txn"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/transport/relay"
 	"github.com/placewell/placewell/internal/transport/rpc"
@@ -40,6 +41,12 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte) ([]byte, e
 	if e == nil {
 		return nil, outcome.Refused("this process has not heard of version %d", h.version)
 	}
+	var joined *txn.Scope
+	if h.txn != nil {
+		if joined, err = txn.Join(ctx, a.data, h.txn); err != nil {
+			return nil, err
+		}
+	}
 	m := &a.methods[h.method]
 	var span spans.Span
 	if h.span != "" && program.Tracer != nil {
@@ -53,7 +60,7 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte) ([]byte, e
 	a.noteDeadline(ctx, edge.To)
 	end, err := a.admit(ctx, e, edge, h.depth, m.name, func(f *frame, replica *host.Replica) (err error) {
 		r := f.scope.request
-		served, f.scope.metadata = f, h.metadata
+		served, f.scope.metadata, f.scope.txn = f, h.metadata, joined
 		setID(&r.failures, h.requestID)
 		if h.timed {
 			f.scope.timed = timing.Start(m.module)
@@ -97,6 +104,9 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte) ([]byte, e
 		flags |= replyUndeclared
 	}
 	m.reply.note(result)
+	if joined != nil {
+		result = joined.AppendReport(result)
+	}
 	if h.timed {
 		result = served.scope.timed.AppendTo(result)
 	}
@@ -166,6 +176,9 @@ func (a *Agent) admit(ctx context.Context, e *versionState, edge *traffic.Edge, 
 		defer f.meter.Stop()
 	}
 	err := f.guard(what, func() error { return work(f, replica) })
+	if s.txn != nil {
+		s.closeTransaction()
+	}
 	// The scope ends first, so that nothing that heeds it can begin once the calls have been counted.
 	late := ctx.Err()
 	lasted = s.own.Err() == nil

@@ -21,7 +21,7 @@ var ErrStillRunning = errors.New("the request with this key may still be running
 // SettleToken returns the token of a handler's keyed request, or "".
 func SettleToken(r *http.Request) string {
 	f := frameOf(r.Context())
-	if f == nil || f.scope.request.handler != f || f.scope.request.exchange.Token() == "" {
+	if f == nil || f.scope.request.handler != f || f.scope.request.exchange.Token() == "" || f.scope.txn != nil {
 		return ""
 	}
 	f.scope.request.mayResume.Store(true)

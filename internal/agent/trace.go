@@ -72,7 +72,7 @@ func (w *response) ended(result relay.Result) spans.Ending {
 	switch result.Outcome {
 	case relay.Done:
 		return spans.Ending{Outcome: "done", Status: cmp.Or(w.status, http.StatusOK)}
-	case relay.Failed:
+	case relay.Failed, relay.Aborted:
 		return spans.Ending{Outcome: "failed", Status: http.StatusInternalServerError}
 	}
 	return spans.Ending{Outcome: "unknown", Status: http.StatusGatewayTimeout}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/agent/travel"
+	"github.com/placewell/placewell/internal/agent/txn"
 	"github.com/placewell/placewell/internal/cluster/notice"
 )
 
@@ -14,6 +15,10 @@ func init() {
 	travel.DeclareSentinel(ErrStillRunning)
 	travel.DeclareSentinel(table.ErrDelete)
 	travel.DeclareSentinel(table.ErrBadCursor)
+	travel.DeclareSentinel(table.ErrExists)
+	travel.DeclareSentinel(table.ErrNotEnough)
+	travel.DeclareSentinel(txn.ErrTooLarge)
+	travel.DeclareType(reflect.TypeFor[*table.Shortage]())
 	travel.DeclareType(reflect.TypeFor[runawayError]())
 }
 

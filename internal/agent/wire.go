@@ -14,7 +14,7 @@ const opCall = 16
 
 // header comes before the argument of a call, as unsigned varints and strings:
 // route + 1, method, version, cut and timed, depth, the chain, the deadline, the number
-// of metadata pairs, the pairs, the span, and the request's ID.
+// of metadata pairs, the pairs, the span, the request's ID, and the transaction if there is one.
 type header struct {
 	route, method int
 	// version is that of the request, since a process that a rollback has adopted runs two.
@@ -31,9 +31,11 @@ type header struct {
 	requestID []byte
 	// timed asks for the reply to say where the time went.
 	timed bool
+	// txn is from txn.Scope.Depart, or nil.
+	txn []byte
 }
 
-// The flags in the last byte of a reply. Before it come the result or error, and a timed call's times.
+// The flags in the last byte of a reply. Before it come the result or error, a transaction's report, and a timed call's times.
 const (
 	replyError = 1 << iota
 	replySawUnknown
@@ -46,19 +48,24 @@ var errBadHeader = errors.New("malformed call")
 
 func (h header) append(buf []byte) []byte {
 	values := h.metadata.all()
-	buf = field.AppendUints(buf, uint64(h.route+1), uint64(h.method), h.version, field.Flags(h.cut, h.timed))
+	buf = field.AppendUints(buf, uint64(h.route+1), uint64(h.method), h.version, field.Flags(h.cut, h.timed, h.txn != nil))
 	buf = field.AppendUints(buf, uint64(h.depth), h.chain.tree, h.chain.entries, uint64(h.deadline), uint64(len(values)))
 	for key, value := range values {
 		buf = field.AppendBytes(field.AppendBytes(buf, key), value)
 	}
-	return field.AppendBytes(field.AppendBytes(buf, h.span), h.requestID)
+	buf = field.AppendBytes(field.AppendBytes(buf, h.span), h.requestID)
+	if h.txn != nil {
+		buf = field.AppendBytes(buf, h.txn)
+	}
+	return buf
 }
 
 // parseHeader returns the header of a request, and the argument that follows it.
 func parseHeader(request []byte, program *control.Program) (header, []byte, error) {
 	in := field.Read(request)
 	h := header{route: in.Int(len(program.Routes)) - 1, method: in.Int(len(program.Methods)), version: in.Uint()}
-	in.Flags(&h.cut, &h.timed)
+	var inTxn bool
+	in.Flags(&h.cut, &h.timed, &inTxn)
 	h.depth, h.chain, h.deadline = in.Int(maxDepth), chain{tree: in.Uint(), entries: in.Uint()}, int64(in.Uint())
 	var size int
 	if pairs := in.Int(maxMetadata + 1); pairs > 0 {
@@ -70,6 +77,9 @@ func parseHeader(request []byte, program *control.Program) (header, []byte, erro
 	}
 	span := in.Bytes()
 	h.requestID = in.Bytes()
+	if inTxn {
+		h.txn = in.Bytes()
+	}
 	if in.Failed() || h.method == len(program.Methods) || size > maxMetadata || len(span) > spans.MaxEncoded {
 		return header{}, nil, errBadHeader
 	}

@@ -80,12 +80,16 @@ func (q *request) serveKeyed() {
 		book.Release(found.attempt)
 		book.Release(found.reservation)
 	} else {
-		stored := q.toStore(err)
 		if cmp.Or(q.status, q.reply.Status) == http.StatusNotModified {
 			id.withValidators = true
 			found.attempt.Require(id.fingerprint())
 		}
-		err = cmp.Or(err, book.Settle(found.attempt, q.version.number, stored, id.links(stored)...))
+		if q.match.entry.Atomic {
+			err = id.decide(err)
+		} else {
+			stored := q.toStore(err)
+			err = cmp.Or(err, book.Settle(found.attempt, q.version.number, stored, id.links(stored)...))
+		}
 	}
 	q.inLedger = claiming + time.Since(began)
 	q.queued += q.inLedger // the store is a queue like any other

@@ -37,6 +37,7 @@ func (o outcomeName) String() string { return outcomeNames[o] }
 // notice is a response that the gateway words itself.
 type notice struct {
 	outcome   outcomeName
+	aborted   bool // OutcomeHeader says so, in place of the outcome
 	status    int
 	text      string
 	retryable string // the value of RetryableHeader, if any
@@ -48,6 +49,14 @@ type notice struct {
 func (n notice) because(cause string) notice {
 	n.cause = cause
 	return n
+}
+
+// outcomeText returns the value of OutcomeHeader.
+func (n notice) outcomeText() string {
+	if n.aborted {
+		return abortedOutcome
+	}
+	return n.outcome.String()
 }
 
 func refusal(why string) notice {
@@ -100,7 +109,7 @@ var (
 // tell writes a notice in answer to a request with the given header.
 func tell(w http.ResponseWriter, r *http.Request, asked header.List, n notice) {
 	h := w.Header()
-	h.Set(OutcomeHeader, n.outcome.String())
+	h.Set(OutcomeHeader, n.outcomeText())
 	if n.retryable != "" {
 		h.Set(RetryableHeader, n.retryable)
 	}

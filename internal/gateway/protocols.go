@@ -61,10 +61,10 @@ func connectError(code outcomeName, text string) []byte {
 
 // lastMessage returns the message with which a response of grpcWeb or connectStream ends in an error.
 func (p protocol) lastMessage(n notice) []byte {
-	flags, body := byte(relay.ConnectEnd), fmt.Appendf(nil, `{"error":%s,"metadata":{%q:[%q]}}`, connectError(n.code(), n.text), OutcomeHeader, n.outcome)
+	flags, body := byte(relay.ConnectEnd), fmt.Appendf(nil, `{"error":%s,"metadata":{%q:[%q]}}`, connectError(n.code(), n.text), OutcomeHeader, n.outcomeText())
 	if p == grpcWeb {
 		flags = relay.GRPCWebTrailers
-		body = fmt.Appendf(nil, "grpc-status: %s\r\ngrpc-message: %s\r\nplacewell-outcome: %s\r\n", grpcCodes[n.code()], n.text, n.outcome)
+		body = fmt.Appendf(nil, "grpc-status: %s\r\ngrpc-message: %s\r\nplacewell-outcome: %s\r\n", grpcCodes[n.code()], n.text, n.outcomeText())
 	}
 	return append(binary.BigEndian.AppendUint32([]byte{flags}, uint32(len(body))), body...)
 }

@@ -45,9 +45,12 @@ func (id *identity) followChain(ctx context.Context, key kv.Key, mayClaim bool, 
 		var h hop
 		id.laterHop = len(passed) > 0
 		var err error
-		if mayClaim {
+		switch {
+		case mayClaim && id.match.entry != nil && id.match.entry.Atomic:
+			h.attempt, h.verdict, err = book.Begin(ctx, key, fingerprint)
+		case mayClaim:
 			h.attempt, h.verdict, err = book.Claim(ctx, key, fingerprint, timeout)
-		} else {
+		default:
 			h.verdict, err = book.Look(ctx, key, fingerprint)
 		}
 		found := h.verdict

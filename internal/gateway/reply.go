@@ -38,6 +38,8 @@ func (q *request) write(answer *relay.Answer) {
 			n.retryable = "true"
 		}
 		q.tell(n)
+	case answer.Outcome == relay.Aborted:
+		q.tell(q.abortion(answer.Result))
 	case answer.Outcome != relay.Done || answer.Status == 0:
 		q.tell(errUnknown.because(answer.Cause))
 	default:

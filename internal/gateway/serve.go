@@ -162,6 +162,9 @@ func (q *request) forward(began time.Time) error {
 	}
 	relayed := relay.Request{Version: q.version.number, Route: e.index, HTTP: q.r, Wildcards: e.wildcards, Body: q.bodyRead(), Streamed: q.bodyStreamed}
 	relayed.ID, relayed.Token, relayed.StreamsEarly = q.id[0], q.attempt.Token(), q.shortOfRoom()
+	if e.Atomic {
+		relayed.Atomic, relayed.Transaction = true, q.attempt.AppendTransaction(make([]byte, 0, 64))
+	}
 	relayed.Header, relayed.Local = q.header, q.local
 	q.encoded = relayed.Append(buffer.Grow(q.encoded, len(relayed.Body)+512))
 	if q.replyRoom == nil {
@@ -190,6 +193,7 @@ func (q *request) send(conn rpc.Coalescing, sameMachine bool) (err error) {
 	}
 	q.hopped, q.narrow, q.sent = !sameMachine, q.crowded(), q.now()
 	call.Request, call.Room, call.Narrow = q.encoded, q.replyRoom, q.narrow
+	call.Decides = q.match.entry.Atomic && q.attempt != nil
 	q.reply, err = call.Forward(&q.life, conn, (*client)(q))
 	q.noteTimed()
 	return err

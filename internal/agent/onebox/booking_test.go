@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/placewell/placewell/examples/booking/freight"
+	"github.com/placewell/placewell/examples/settle/freight"
 	"github.com/placewell/placewell/internal/agent/decl"
 	"github.com/placewell/placewell/internal/agent/onebox"
 	"github.com/placewell/placewell/internal/agent/settings"

@@ -18,6 +18,8 @@ import (
 // validName leaves every other space of the store to the runtime.
 var validName = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9_.-]{0,127}$`)
 
+var errBadName = errors.New("a name must be a letter and up to 127 letters, digits, '_', '.' or '-'")
+
 // Options is what may be said about one form of a table.
 type Options struct {
 	Number uint64
@@ -53,7 +55,8 @@ func (d *Declaration) declaration() *Declaration { return d }
 
 var registry struct {
 	sync.Mutex
-	tables []Any
+	tables      []Any
+	badCounters error
 }
 
 // Declare adds a table of values of type t to the program. A mistake in it is
@@ -61,7 +64,7 @@ var registry struct {
 func Declare(name string, t reflect.Type, options Options) *Declaration {
 	d := &Declaration{schema: schema.Table{Name: name, Writable: 1}}
 	if !validName.MatchString(name) {
-		d.err = errors.New("a name must be a letter and up to 127 letters, digits, '_', '.' or '-'")
+		d.err = errBadName
 	} else {
 		d.err = d.addForms(t, options)
 	}
@@ -103,7 +106,12 @@ func (d *Declaration) addForms(t reflect.Type, options Options) error {
 }
 
 // Declared describes the program's tables, in order of name.
-func Declared() ([]schema.Table, error) { return Describe(registered()) }
+func Declared() ([]schema.Table, error) {
+	described, err := Describe(registered())
+	registry.Lock()
+	defer registry.Unlock()
+	return described, errors.Join(err, registry.badCounters)
+}
 
 func registered() []Any {
 	registry.Lock()
@@ -138,8 +146,12 @@ func (d *Declaration) key(name string) kv.Key { return kv.Key{Space: d.schema.Na
 
 // fail adds the table and key to err, and tells the request if it is unknown.
 func (d *Declaration) fail(ctx context.Context, key string, err error) error {
+	return outcome.Note(ctx, d.describe(key, err))
+}
+
+func (d *Declaration) describe(key string, err error) error {
 	if err == nil {
 		return nil
 	}
-	return outcome.Note(ctx, fmt.Errorf("table %q, key %.80q: %w", d.schema.Name, key, err))
+	return fmt.Errorf("table %q, key %.80q: %w", d.schema.Name, key, err)
 }

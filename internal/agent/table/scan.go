@@ -45,6 +45,8 @@ func Scan[T any](ctx context.Context, d *Declaration, cursor string, limit int, 
 	}
 	switch after, valid := parseCursor(cursor); {
 	case err != nil:
+	case s.txn != nil:
+		err = errors.New("a transaction cannot scan, since a scan is no snapshot; use state.Outside")
 	case limit < 1:
 		err = fmt.Errorf("the limit is %d, and must be at least 1", limit)
 	case cursor == "":

@@ -151,13 +151,20 @@ func (s *Session) swap(ctx context.Context, by Author, w kv.Write) (kv.Record, b
 }
 
 func (s *Session) learn(key kv.Key, record kv.Record) kv.Record {
-	if record.Revision == 0 {
-		record.Value = nil
-	} else if record.Value == nil {
-		record.Value = []byte{}
-	}
+	record.Value = valueOf(record)
 	if !record.Guessed() { // its revision does not say how new it is
 		s.cache.put(key, record)
 	}
 	return record
+}
+
+// valueOf returns nil just when the record is absent.
+func valueOf(record kv.Record) []byte {
+	switch {
+	case record.Revision == 0:
+		return nil
+	case record.Value == nil:
+		return []byte{}
+	}
+	return record.Value
 }

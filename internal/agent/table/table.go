@@ -6,7 +6,6 @@ package table
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/placewell/placewell/internal/cluster/schema"
@@ -16,16 +15,36 @@ import (
 // ErrDelete deletes the record, if an update function returns it.
 var ErrDelete = errors.New("delete this record")
 
+// ErrExists is the cause of Insert's error if the key has a record.
+var ErrExists = errors.New("the key has a record already")
+
 // Get returns the value of key, and whether there is one. In this and the other
 // operations, T must be the type of d's own form.
 func Get[T any](ctx context.Context, d *Declaration, key string) (value T, found bool, err error) {
+	return read[T](ctx, d, key, false)
+}
+
+// Peek is Get without regard to any transaction, that of ctx included.
+func Peek[T any](ctx context.Context, d *Declaration, key string) (value T, found bool, err error) {
+	return read[T](ctx, d, key, true)
+}
+
+func read[T any](ctx context.Context, d *Declaration, key string, peek bool) (value T, found bool, err error) {
 	s, err := enter(ctx, d, key, false)
 	defer s.end()
 	if err != nil {
 		return value, false, d.fail(ctx, key, err)
 	}
 	began := time.Now()
-	record, err := s.get(ctx, d.key(key))
+	var record kv.Record
+	switch {
+	case peek:
+		record, err = kv.Peek(ctx, s.config.Store, d.key(key))
+	case s.txn != nil:
+		record, err = s.getInTxn(ctx, d.key(key))
+	default:
+		record, err = s.get(ctx, d.key(key))
+	}
 	noteSlowStore(s.Origin, time.Since(began), err)
 	if err != nil || record.Revision == 0 {
 		return value, false, d.fail(ctx, key, err)
@@ -45,7 +64,32 @@ func decode[T any](d *Declaration, record []byte, use schema.Use) (value T, err 
 
 // Put sets the value of key. It is an update, since it must keep the fields that T lacks.
 func Put[T any](ctx context.Context, d *Declaration, key string, value T) error {
-	_, err := modify(ctx, d, key, true, func(stored *T, _ bool) error {
+	s, err := enter(ctx, d, key, true)
+	defer s.end()
+	switch {
+	case err != nil:
+		return d.fail(ctx, key, err)
+	case s.txn != nil:
+		return d.fail(ctx, key, putInTxn(&s, d, key, value))
+	}
+	_, err = modify(ctx, s, d, key, true, func(stored *T, _ bool) error {
+		*stored = value
+		return nil
+	})
+	return err
+}
+
+// Insert sets the value of a key that has none.
+func Insert[T any](ctx context.Context, d *Declaration, key string, value T) error {
+	s, err := enter(ctx, d, key, true)
+	defer s.end()
+	if err != nil {
+		return d.fail(ctx, key, err)
+	}
+	_, err = modify(ctx, s, d, key, true, func(stored *T, exists bool) error {
+		if exists {
+			return d.describe(key, ErrExists)
+		}
 		*stored = value
 		return nil
 	})
@@ -56,7 +100,11 @@ func Put[T any](ctx context.Context, d *Declaration, key string, value T) error 
 func Delete(ctx context.Context, d *Declaration, key string) error {
 	s, err := enter(ctx, d, key, true)
 	defer s.end()
-	if err == nil {
+	switch {
+	case err != nil:
+	case s.txn != nil:
+		err = s.deleteInTxn(d.key(key))
+	default:
 		began := time.Now()
 		_, _, err = s.swap(ctx, s.author, kv.Write{Key: d.key(key), Always: true, Delete: true})
 		noteSlowStore(s.Origin, time.Since(began), err)
@@ -67,25 +115,26 @@ func Delete(ctx context.Context, d *Declaration, key string) error {
 // Update changes the value of key atomically, and returns the new value. An
 // error from change is returned as it is.
 func Update[T any](ctx context.Context, d *Declaration, key string, change func(*T, bool) error) (T, error) {
-	return modify(ctx, d, key, false, change)
-}
-
-// modify is Update, and with whole as in Declaration.edit.
-func modify[T any](ctx context.Context, d *Declaration, key string, whole bool, change func(*T, bool) error) (T, error) {
-	var zero T
 	s, err := enter(ctx, d, key, true)
 	defer s.end()
 	if err != nil {
+		var zero T
 		return zero, d.fail(ctx, key, err)
 	}
+	return modify(ctx, s, d, key, false, change)
+}
+
+// modify is Update, and with whole as in Declaration.edit.
+func modify[T any](ctx context.Context, s operation, d *Declaration, key string, whole bool, change func(*T, bool) error) (zero T, err error) {
 	// last is what the latest run of change gave.
 	var last struct {
 		value *T
 		err   error
 	}
-	err = s.update(ctx, d.key(key), whole, func(old []byte) ([]byte, error) {
+	session := s.Session
+	apply := func(old []byte) ([]byte, error) {
 		last.err = nil
-		next, err := d.edit(old, s.use(d), whole, func(value any) error {
+		next, err := d.edit(old, session.use(d), whole, func(value any) error {
 			last.value = value.(*T)
 			last.err = change(last.value, old != nil)
 			return last.err
@@ -98,7 +147,12 @@ func modify[T any](ctx context.Context, d *Declaration, key string, whole bool, 
 			return nil, nil
 		}
 		return old, nil
-	})
+	}
+	if s.txn != nil {
+		err = s.updateInTxn(ctx, d.key(key), whole, apply)
+	} else {
+		err = s.update(ctx, d.key(key), whole, apply)
+	}
 	switch {
 	case err != nil:
 		return zero, d.fail(ctx, key, err)
@@ -106,40 +160,4 @@ func modify[T any](ctx context.Context, d *Declaration, key string, whole bool, 
 		return zero, last.err
 	}
 	return *last.value, nil
-}
-
-// operation is a session's, from enter until end.
-type operation struct {
-	*Session
-	author Author
-	Charge
-}
-
-// enter finds the session of ctx, and checks that the operation may start.
-func enter(ctx context.Context, d *Declaration, key string, write bool) (o operation, _ error) {
-	s, _ := ctx.Value(SessionKey{}).(*Session)
-	switch {
-	case d.err != nil:
-		return o, d.err
-	case s == nil:
-		return o, errors.New("the context does not come from Placewell; " +
-			"use the one given to a module, method or handler, or in a test one from package statetest")
-	case !s.declared[d]:
-		return o, errors.New("it was declared after the program started, so no deploy could check it; " +
-			"call state.NewTable at package level")
-	}
-	if err := d.key(key).Validate(); err != nil {
-		// Unlike a refusal, this is not worth another try.
-		return o, fmt.Errorf("the key has %d bytes, and the limit is %d", len(key), kv.MaxName)
-	}
-	if o.Session = s; s.config.Begun != nil {
-		o.Charge = s.config.Begun(ctx, write)
-	}
-	if write {
-		o.author = s.authorOf(ctx)
-	}
-	if o.Refusal != nil {
-		return o, o.Refusal
-	}
-	return o, s.admit(ctx, write)
 }

@@ -25,7 +25,7 @@ import (
 // The manual lists these, in docs/values.md.
 var (
 	builtInSentinels = []error{
-		outcome.ErrRefused, outcome.ErrRefusedWithin, outcome.ErrUnknown, outcome.ErrPanicked, outcome.ErrRecursion,
+		outcome.ErrRefused, outcome.ErrRefusedWithin, outcome.ErrUnknown, outcome.ErrPanicked, outcome.ErrRecursion, outcome.ErrAborted,
 		context.Canceled, context.DeadlineExceeded, errors.ErrUnsupported,
 		io.EOF, io.ErrUnexpectedEOF, io.ErrClosedPipe, io.ErrNoProgress, io.ErrShortBuffer, io.ErrShortWrite,
 		fs.ErrClosed, fs.ErrExist, fs.ErrInvalid, fs.ErrNotExist, fs.ErrPermission,

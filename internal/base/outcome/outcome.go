@@ -22,12 +22,14 @@ var (
 	// ErrRecursion marks a call that was not started because calls recurse beyond the
 	// limits. It is no refusal, since another try would fail too.
 	ErrRecursion = errors.New("runaway recursion")
+	// ErrAborted marks a transaction that wrote nothing, because of a conflict or a fault.
+	ErrAborted = errors.New("transaction aborted")
 )
 
-// Retryable reports whether the cause of err is a refusal, at any depth, and
+// Retryable reports whether the cause of err is a refusal or an abort, at any depth, and
 // nothing in it is unknown.
 func Retryable(err error) bool {
-	return (errors.Is(err, ErrRefused) || errors.Is(err, ErrRefusedWithin)) && !errors.Is(err, ErrUnknown)
+	return (errors.Is(err, ErrRefused) || errors.Is(err, ErrRefusedWithin) || errors.Is(err, ErrAborted)) && !errors.Is(err, ErrUnknown)
 }
 
 // Refused returns an error that matches ErrRefused. The format may use %w.

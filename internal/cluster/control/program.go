@@ -130,6 +130,8 @@ type Route struct {
 	KeyParam string
 	// Timeout bounds a request, streams included.
 	Timeout time.Duration
+	// Atomic makes each request one transaction.
+	Atomic bool `cbor:",omitempty" json:",omitempty"`
 }
 
 // Release is everything that is fixed for a version.

@@ -23,6 +23,9 @@ const (
 	ActionsLast = time.Hour
 )
 
+// KeyContended is the kind of notice that names a key for which transactions queue.
+const KeyContended = "key_contended"
+
 // Subject identifies a notice. Only Kind is required.
 type Subject struct {
 	// Kind is a fixed word in snake case, such as "job_failing". It labels a metric.

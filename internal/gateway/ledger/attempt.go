@@ -24,6 +24,9 @@ type Attempt struct {
 	needed time.Duration
 	// placed is set once its claim is, or may yet be, in the store.
 	placed bool
+	// txn is zero unless the route is Atomic. SawClaim is set once revision is that of its own claim.
+	txn      kv.Txn
+	sawClaim bool
 	// verdict ends a claim; reached says whether any other goal was.
 	verdict Verdict
 	reached bool
@@ -73,6 +76,7 @@ func (a *Attempt) observe(r kv.Record, won bool, err error) (decided bool) {
 	}
 	found, decodeErr := decodeEntry(r.Value)
 	own := decodeErr == nil && found.attempt == a.goal.attempt
+	a.sawClaim = a.sawClaim || won || own
 	switch {
 	case won || own && found.state == a.goal.state:
 		a.revision, a.placed, a.reached = r.Revision, true, true

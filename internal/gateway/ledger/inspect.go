@@ -14,7 +14,10 @@ func Inspect(ctx context.Context, store kv.Store, key kv.Key) ([]Verdict, error)
 		if err != nil {
 			return nil, err
 		}
-		v := judge(r, Fingerprint{})
+		v, err := conclude(ctx, store, key, judge(r, Fingerprint{}), Fingerprint{})
+		if err != nil {
+			return nil, err
+		}
 		if v.found.state.binds() {
 			key = anonymous(key)
 			continue

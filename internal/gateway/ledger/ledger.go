@@ -104,8 +104,15 @@ func (l *Ledger) ScopeOf(ctx context.Context, key, header string) (Scope, error)
 // standing is Claimed, the caller must end the attempt with Settle or Release.
 // Every error is a refusal.
 func (l *Ledger) Claim(ctx context.Context, key kv.Key, fingerprint Fingerprint, timeout time.Duration) (*Attempt, Verdict, error) {
-	a := newAttempt(key, fingerprint, rand.Uint64(), timeout+storeRetryTimeout, l.retention)
-	if err := l.writeUntilDecided(ctx, a, storeRetryTimeout); err != nil {
+	return l.claim(ctx, newAttempt(key, fingerprint, rand.Uint64(), timeout+storeRetryTimeout, l.retention))
+}
+
+func (l *Ledger) claim(ctx context.Context, a *Attempt) (*Attempt, Verdict, error) {
+	err := l.writeUntilDecided(ctx, a, storeRetryTimeout)
+	if err == nil {
+		a.verdict, err = conclude(ctx, l.store, a.key, a.verdict, a.goal.fingerprint)
+	}
+	if err != nil {
 		l.Release(a)
 		return nil, Verdict{}, outcome.Refused("claim the idempotency key: %s", err.Error())
 	}
@@ -118,7 +125,7 @@ func (l *Ledger) Look(ctx context.Context, key kv.Key, fingerprint Fingerprint) 
 	if err != nil {
 		return Verdict{}, err
 	}
-	return judge(r, fingerprint), nil
+	return conclude(ctx, l.store, key, judge(r, fingerprint), fingerprint)
 }
 
 // Settle records that version ran the request. If answer is empty or over
@@ -187,18 +194,27 @@ func (c *writeContext) finish() {
 	}
 }
 
-// writeUntilDecided writes until the attempt's goal is decided, or limit has passed.
-func (l *Ledger) writeUntilDecided(parent context.Context, a *Attempt, limit time.Duration) error {
+func (l *Ledger) newWriteContext(parent context.Context, limit time.Duration) *writeContext {
 	ctx, now := writeContexts.Get().(*writeContext), time.Now()
 	if deadline, ok := parent.Deadline(); ok {
 		limit = min(limit, deadline.Sub(now))
 	}
 	ctx.Start(&l.slow, now, limit)
 	ctx.Follow(parent, &ctx.toParent)
+	return ctx
+}
+
+func newBackoff() sleep.Backoff {
+	return sleep.Backoff{First: 5 * time.Millisecond, Longest: time.Second}
+}
+
+// writeUntilDecided writes until the attempt's goal is decided, or limit has passed.
+func (l *Ledger) writeUntilDecided(parent context.Context, a *Attempt, limit time.Duration) error {
+	ctx := l.newWriteContext(parent, limit)
 	defer ctx.finish()
-	backoff := sleep.Backoff{First: 5 * time.Millisecond, Longest: time.Second}
+	backoff := newBackoff()
 	for {
-		r, won, err := l.store.Swap(ctx, a.next())
+		r, won, err := a.write(ctx, l.store)
 		switch {
 		case a.observe(r, won, err):
 			return nil

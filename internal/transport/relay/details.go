@@ -16,6 +16,8 @@ type connDetails struct {
 	version      uint64
 	id, token    string
 	streamsEarly bool
+	atomic       bool
+	transaction  string
 }
 
 const tokenSize = 32
@@ -40,7 +42,10 @@ func appendDetails(b []byte, request *Request) []byte {
 	if request.Token != [tokenSize]byte{} {
 		token = request.Token[:]
 	}
-	details = field.AppendUints(field.AppendBytes(details, token), field.Flags(request.StreamsEarly))
+	details = field.AppendUints(field.AppendBytes(details, token), field.Flags(request.StreamsEarly, request.Atomic))
+	if request.Atomic {
+		details = field.AppendBytes(details, request.Transaction)
+	}
 	return field.AppendBytes(b, details)
 }
 
@@ -56,7 +61,11 @@ func (h *received) decodeDetails(d decoder) {
 		h.TLS.CurveID, h.TLS.NegotiatedProtocol = tls.CurveID(d.Int(math.MaxUint16)), d.text()
 	}
 	h.version, h.id, h.token = d.Uint(), d.text(), d.text()
-	h.streamsEarly = d.Uint()&1 != 0
+	flags := d.Uint()
+	h.streamsEarly, h.atomic = flags&1 != 0, flags&2 != 0
+	if h.atomic {
+		h.transaction = d.text()
+	}
 }
 
 // RequestID returns the request's ID.

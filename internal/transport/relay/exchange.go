@@ -34,7 +34,7 @@ func Serve(ctx context.Context, request, reply []byte, run Runner) ([]byte, erro
 	if err != nil {
 		return nil, err
 	}
-	return x.finish(result, reply), nil
+	return x.appendDecision(x.finish(result, reply)), nil
 }
 
 // Exchange is a request in the process that runs it. It is the handler's
@@ -44,6 +44,8 @@ type Exchange struct {
 	Route int
 	// Took is sent to the gateway as TookTrailer, if the Runner sets it.
 	Took time.Duration
+	// Decision is sent to the gateway, if the request has a Transaction.
+	Decision []byte
 	// Waits, if it is set before Run, counts the exchange while its client sets the pace:
 	// during a read of a streamed body, and from the start of a streamed response.
 	Waits *atomic.Int32

@@ -41,6 +41,8 @@ type Reply struct {
 	Answer
 	// Encoded is the answer as Append gives it.
 	Encoded []byte
+	// Decision is the Exchange's.
+	Decision []byte
 	// Queued is how long the request waited in queues; see rpc.Stream.Queued.
 	Queued time.Duration
 }
@@ -51,6 +53,8 @@ type Call struct {
 	Request, Room []byte
 	// Narrow makes what is streamed slower, and hold far less memory at both ends.
 	Narrow bool
+	// Decides says that the request has a Transaction.
+	Decides bool
 
 	stream rpc.Stream
 }
@@ -73,7 +77,11 @@ func (c *Call) Forward(ctx context.Context, conn rpc.Coalescing, client Client) 
 		}
 	}
 	var reply Reply
-	if reply.Encoded, err = stream.Result(); err == nil {
+	reply.Encoded, err = stream.Result()
+	if err == nil && c.Decides {
+		err = reply.cutDecision()
+	}
+	if err == nil {
 		reply.Answer, err = DecodeAnswer(reply.Encoded)
 	}
 	switch {

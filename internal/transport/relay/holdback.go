@@ -32,6 +32,9 @@ func (x *Exchange) holdLimit(size int) int {
 	if x.Streaming() {
 		return x.piece()
 	}
+	if x.request.atomic {
+		return MaxBuffered
+	}
 	if x.request.streamsEarly {
 		return narrowPiece
 	}

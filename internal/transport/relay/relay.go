@@ -42,6 +42,7 @@ const (
 	Done    Outcome = iota // the handler's response stands
 	Failed                 // it ran in part and has stopped
 	Unknown                // it, or a call in it, may have run
+	Aborted                // its route is Atomic, and its transaction wrote nothing
 )
 
 // Result is a process's verdict on a request that it ran.
@@ -87,7 +88,7 @@ func DecodeAnswer(b []byte) (Answer, error) {
 	d := decoder{Reader: field.Read(b[1:])}
 	var a Answer
 	var ok bool
-	a.Outcome, a.Retryable = Outcome(d.Int(int(Unknown))), d.Int(1) == 1
+	a.Outcome, a.Retryable = Outcome(d.Int(int(Aborted))), d.Int(1) == 1
 	a.Status, a.Header, ok = d.head()
 	if a.Trailer, a.Body = d.header(), d.Rest(); !ok || d.Failed() {
 		return Answer{}, errors.New("malformed answer")

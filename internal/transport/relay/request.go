@@ -32,6 +32,9 @@ type Request struct {
 	Streamed bool
 	// StreamsEarly says that the gateway has no room for a large response in one piece.
 	StreamsEarly bool
+	// Atomic is as in control.Route. Transaction is for txn.Join, if the request's claim has begun one.
+	Atomic      bool
+	Transaction []byte
 	// ID names the request. Token is its ledger.Token, or zero if it has no key.
 	ID    string
 	Token [tokenSize]byte

@@ -110,7 +110,7 @@ func (x *Exchange) Flush() { _ = x.FlushError() }
 func (x *Exchange) FlushError() error {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if x.fixHead(http.StatusOK); x.err == nil {
+	if x.fixHead(http.StatusOK); x.err == nil && !x.request.atomic {
 		x.flush()
 	}
 	return x.err
@@ -120,6 +120,10 @@ func (x *Exchange) FlushError() error {
 func (x *Exchange) EnableFullDuplex() error { return nil }
 
 func (x *Exchange) flush() {
+	if x.request.atomic {
+		x.err = errAtomicTooLong
+		return
+	}
 	x.beginStreaming()
 	head, body := x.pending.B[:x.headSize], x.pending.B[x.headSize:]
 	chunks := buffer.Get(len(head) + min(len(body), x.piece()) + 16)

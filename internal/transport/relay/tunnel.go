@@ -46,6 +46,8 @@ func (x *Exchange) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	switch {
 	case x.err != nil:
 		return nil, nil, x.err
+	case x.request.atomic:
+		return nil, nil, errAtomicUpgrade
 	case !x.http1 || x.body != nil || x.Streaming():
 		return nil, nil, fmt.Errorf("%w: only HTTP/1 with nothing streamed yet can be hijacked", http.ErrNotSupported)
 	}

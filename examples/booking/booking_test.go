@@ -1,0 +1,64 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/placewell/placewell/client"
+	"github.com/placewell/placewell/placewelltest"
+	"github.com/placewell/placewell/state"
+)
+
+func TestNoBookingIsHalfDoneWhenCallsFail(t *testing.T) {
+	t.Parallel()
+	config := placewelltest.Config{Modules: modules, Refusals: 0.1, LostReplies: 0.1}
+	placewelltest.Run(t, config, func(t *testing.T, p *placewelltest.Program) {
+		ctx := p.Context()
+		if err := errors.Join(space.Give(ctx, "lisbon", 100), space.Give(ctx, "santos", 20), credit.Give(ctx, "ada", 1500)); err != nil {
+			t.Fatal(err)
+		}
+		var booked atomic.Int64
+		var customers sync.WaitGroup
+		for range 30 {
+			customers.Go(func() {
+				if book(t, p) == http.StatusOK {
+					booked.Add(1)
+				}
+			})
+		}
+		customers.Wait()
+
+		recorded, _, err := bookings.Scan(ctx, "", 100)
+		left := func(c *state.Counter, key string) (count int) {
+			for c.Take(ctx, key, 1) == nil {
+				count++
+			}
+			return count
+		}
+		got := fmt.Sprintln(booked.Load(), len(recorded), err, left(space, "lisbon"), left(space, "santos"), left(credit, "ada"))
+		if want := "20 20 <nil> 80 0 500\n"; got != want {
+			t.Errorf("answers, records, space and credit are %q, want %q", got, want)
+		}
+	})
+}
+
+// book tries under new keys until a booking is not aborted, and returns its status.
+func book(t *testing.T, p *placewelltest.Program) int {
+	c := &http.Client{Transport: &client.Transport{}}
+	for {
+		response, err := c.Post(p.URL+"/bookings", "", strings.NewReader(`{"Customer":"ada","Sailings":["lisbon","santos"],"TEU":1}`))
+		if err == nil {
+			response.Body.Close()
+			return response.StatusCode
+		}
+		if !errors.Is(err, client.ErrAborted) {
+			t.Error(err)
+			return 0
+		}
+	}
+}

@@ -1,0 +1,123 @@
+package table
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/placewell/placewell/internal/agent/txn"
+	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// ErrNotEnough matches every *Shortage.
+var ErrNotEnough = errors.New("not enough")
+
+// A Shortage is the error of a take that a counter could not cover.
+type Shortage struct {
+	Counter, Key string
+	Amount       int64
+}
+
+func (s *Shortage) Error() string {
+	return fmt.Sprintf("counter %q, key %.80q: there is less than %d", s.Counter, s.Key, s.Amount)
+}
+
+func (s *Shortage) Unwrap() error { return ErrNotEnough }
+
+// A Counter is a set of quantities that never go below zero. They have no schema, so no deploy need know of them.
+type Counter struct {
+	name, space string
+	err         error
+}
+
+// DeclareCounter returns a counter. A mistake in it is reported by Declared and by each operation.
+func DeclareCounter(name string) *Counter {
+	c := &Counter{name: name, space: kv.CounterPrefix + name}
+	if !validName.MatchString(name) {
+		c.err = errBadName
+		registry.Lock()
+		defer registry.Unlock()
+		registry.badCounters = errors.Join(registry.badCounters, fmt.Errorf("counter %q: %w", name, errBadName))
+	}
+	return c
+}
+
+// Take subtracts an amount, or returns a *Shortage. Without wait, it returns at once if it is in a transaction.
+func (c *Counter) Take(ctx context.Context, key string, amount int64, wait bool) error {
+	s, err := c.enter(ctx, key, amount, true)
+	defer s.end()
+	take := func(op *txn.Op) error {
+		taken, err := op.Take(amount)
+		return c.takeError(key, amount, taken, err)
+	}
+	switch {
+	case err != nil:
+		return c.describe(key, err)
+	case s.txn == nil:
+		taken, _, err := kv.Txn{}.Take(ctx, s.config.Store, s.writer(), c.key(key), amount)
+		return outcome.Note(ctx, c.takeError(key, amount, taken, err))
+	case wait:
+		return s.txn.Do(ctx, s.writer(), c.key(key), take)
+	}
+	return s.txn.Start(s.writer(), c.key(key), take)
+}
+
+func (c *Counter) takeError(key string, amount int64, taken bool, err error) error {
+	if err == nil && !taken {
+		return &Shortage{c.name, key, amount}
+	}
+	return c.describe(key, err)
+}
+
+// Give adds an amount. It returns at once if it is in a transaction.
+func (c *Counter) Give(ctx context.Context, key string, amount int64) error {
+	s, err := c.enter(ctx, key, amount, true)
+	defer s.end()
+	switch {
+	case err != nil:
+	case s.txn == nil:
+		err = kv.Txn{}.Give(ctx, s.config.Store, s.writer(), c.key(key), amount)
+	default:
+		err = s.txn.Start(s.writer(), c.key(key), func(op *txn.Op) error { return c.describe(key, op.Give(amount)) })
+	}
+	return outcome.Note(ctx, c.describe(key, err))
+}
+
+// Bounds returns the least and the most that a quantity can be once the open transactions have ended.
+func (c *Counter) Bounds(ctx context.Context, key string) (least, most int64, _ error) {
+	s, err := c.enter(ctx, key, 0, false)
+	defer s.end()
+	switch {
+	case err != nil:
+	case s.txn == nil:
+		least, most, err = kv.Txn{}.Count(ctx, s.config.Store, c.key(key))
+	default:
+		err = s.txn.Do(ctx, s.writer(), c.key(key), func(op *txn.Op) error {
+			least, most, err = op.Count()
+			return err
+		})
+	}
+	return least, most, c.describe(key, err)
+}
+
+func (c *Counter) enter(ctx context.Context, key string, amount int64, write bool) (operation, error) {
+	switch {
+	case c.err != nil:
+		return operation{}, c.err
+	case amount < 0 || amount > kv.MaxQuantity:
+		return operation{}, fmt.Errorf("the amount is %d, and must be from 0 to 2^60", amount)
+	case len(key) > kv.MaxName:
+		return operation{}, longKey(key)
+	}
+	return enterSession(ctx, write)
+}
+
+func (c *Counter) key(name string) kv.Key { return kv.Key{Space: c.space, Name: name} }
+
+func (c *Counter) describe(key string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("counter %q, key %.80q: %w", c.name, key, err)
+}

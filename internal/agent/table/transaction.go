@@ -1,0 +1,151 @@
+package table
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/placewell/placewell/internal/agent/txn"
+	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// Atomically runs body once, in a new transaction or as a part of that of ctx.
+func Atomically(ctx context.Context, body func(context.Context) error) error {
+	if outer := txn.Of(ctx); outer != nil {
+		return nest(ctx, outer, body)
+	}
+	s, err := enterSession(ctx, true)
+	s.end()
+	if err != nil {
+		return fmt.Errorf("starting a transaction: %w", err)
+	}
+	scope, returned := txn.New(ctx, s.config.Store), false
+	defer func() {
+		if !returned {
+			_ = scope.Abort(outcome.ErrPanicked) // The panic goes on.
+		}
+	}()
+	result := body(txn.With(ctx, scope))
+	returned = true
+
+	commit, err := enterSession(ctx, true)
+	defer commit.end()
+	scope.Close()
+	if err != nil {
+		return errors.Join(scope.Abort(err), ctx.Err())
+	}
+	if err := scope.Commit(ctx, s.writer(), result == nil); err != nil {
+		return outcome.Note(ctx, err)
+	}
+	return result
+}
+
+// nest waits for the body's writes, so that it returns the same errors as a transaction of its own would.
+func nest(ctx context.Context, outer *txn.Scope, body func(context.Context) error) error {
+	scope, err := outer.Enter()
+	if err != nil {
+		return err
+	}
+	err = outcome.ErrPanicked // It is replaced if the body returns.
+	defer func() { scope.Leave(err) }()
+	ctx = txn.With(ctx, scope)
+	err = body(ctx)
+	if err == nil {
+		err = Flush(ctx)
+	}
+	return err
+}
+
+// Flush is txn.Scope.Flush, and does nothing outside a transaction.
+func Flush(ctx context.Context) error {
+	s, err := enterSession(ctx, false)
+	defer s.end()
+	if err != nil || s.txn == nil {
+		return err
+	}
+	return s.txn.Flush(ctx)
+}
+
+func (o *operation) writer() kv.Writer { return kv.Writer(o.author) }
+
+func (o *operation) getInTxn(ctx context.Context, key kv.Key) (record kv.Record, err error) {
+	err = o.txn.Do(ctx, o.writer(), key, func(op *txn.Op) error {
+		record, err = op.Get()
+		return err
+	})
+	return record, err
+}
+
+// updateInTxn reads the record first, unless it is likely to be absent.
+func (o *operation) updateInTxn(ctx context.Context, key kv.Key, likelyAbsent bool, change edit) error {
+	return o.txn.Do(ctx, o.writer(), key, func(op *txn.Op) (err error) {
+		var guess kv.Record
+		if !likelyAbsent {
+			if guess, err = op.Guess(); err != nil {
+				return err
+			}
+		}
+		return lockAndEdit(op, guess, change)
+	})
+}
+
+// putInTxn returns at once. It encodes the value first, since the caller may go on to change that.
+func putInTxn[T any](o *operation, d *Declaration, key string, value T) error {
+	data, err := d.forms[0].encode(&value)
+	if err != nil {
+		return err
+	}
+	session := o.Session
+	replace := func(old []byte) ([]byte, error) {
+		if old == nil {
+			return d.write(data, 0, stored{}, session.use(d), true)
+		}
+		return d.edit(old, session.use(d), true, func(stored any) error {
+			copied, err := d.forms[0].decode(data)
+			if err == nil {
+				*stored.(*T) = *copied.(*T)
+			}
+			return err
+		})
+	}
+	return o.txn.Start(o.writer(), d.key(key), func(op *txn.Op) error {
+		return d.describe(key, lockAndEdit(op, kv.Record{}, func(old []byte) ([]byte, error) { return guard(replace, old) }))
+	})
+}
+
+func (o *operation) deleteInTxn(key kv.Key) error {
+	return o.txn.Start(o.writer(), key, func(op *txn.Op) error {
+		_, _, err := op.Swap(kv.Write{Always: true, Delete: true})
+		return err
+	})
+}
+
+// optimisticTries is how many guesses may be wrong before an edit locks its record and then reads it.
+const optimisticTries = 2
+
+// lockAndEdit applies an edit to a record, and leaves that locked even if the edit fails or changes nothing.
+// If the guess is right, one write both locks and changes it.
+func lockAndEdit(op *txn.Op, guess kv.Record, change edit) error {
+	record, locked := guess, false
+	for try := 0; ; try++ {
+		next, err := change(valueOf(record))
+		changes := err == nil && !bytes.Equal(next, valueOf(record))
+		switch {
+		case !changes && locked:
+			return err
+		case !changes, try == optimisticTries && !locked:
+			record, err = op.Lock()
+			locked = true
+		default:
+			var won bool
+			if record, won, err = op.Swap(kv.Write{If: record.Revision, Value: next, Delete: next == nil}); won {
+				return err
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,84 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/placewell/placewell/internal/agent/txn"
+	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/base/release"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/gateway/ledger"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/relay"
+)
+
+// Each call in a transaction gets a scope of its own, as a timed one does, and that holds its txn.Scope.
+// So a call outside a transaction pays only for one test of a pointer.
+
+var errOldGateway = outcome.Refused("the route is Atomic, and its gateway or a manager runs Placewell %s; upgrade it to %s", release.Previous, release.Current)
+
+// departTransaction returns the transaction as the header of a remote call has it.
+func (c *callState) departTransaction() ([]byte, error) {
+	s := c.scope
+	defer s.timed.Child(control.InStore).End()
+	return s.txn.Depart(s.context(), kv.Writer(s.agent.authorOf(c.from)))
+}
+
+// closeTransaction waits for the writes of a handler or method that has returned.
+func (s *scope) closeTransaction() {
+	defer s.timed.Child(control.InStore).End()
+	s.txn.Close()
+}
+
+// transactionOf returns the transaction of a request to an Atomic route. The claim of a key has begun it.
+func (a *Agent) transactionOf(ctx context.Context, x *relay.Exchange) (*txn.Scope, error) {
+	switch {
+	case !x.Atomic():
+		return nil, errOldGateway
+	case x.Transaction() == "":
+		return txn.New(ctx, a.data), nil
+	}
+	return txn.Join(ctx, a.data, []byte(x.Transaction()))
+}
+
+// decide turns the result that any other route would have had into that of an Atomic one. The gateway
+// commits a request with a key, along with its answer. Any other is committed here.
+func (w *response) decide(ctx context.Context, result relay.Result, end *ending) relay.Result {
+	s, a, keyed := w.scope, w.scope.agent, w.Transaction() != ""
+	decision, err := s.txn.Decision(w.isSuccess())
+	if keyed {
+		w.Decision = ledger.AppendDecision(make([]byte, 0, 256), a.config.Store, &decision)
+	}
+	if result.Outcome != relay.Done {
+		end.err = cmp.Or(end.err, err, end.late, outcome.ErrUnknown)
+		if !keyed {
+			_ = s.txn.Abort(end.err) // The cause is known.
+		}
+		retryable := result.Retryable || result.Outcome == relay.Unknown || outcome.Retryable(err)
+		return relay.Result{Outcome: relay.Aborted, Retryable: retryable, Cause: a.cause(end.err)}
+	}
+	if !keyed {
+		commit := s.timed.Child(control.InStore)
+		err = s.txn.Commit(ctx, kv.Writer(a.authorOf(s.request.handler)), w.isSuccess())
+		commit.End()
+	}
+	if err == nil {
+		return result
+	}
+	end.err = err
+	if errors.Is(err, outcome.ErrUnknown) {
+		return relay.Result{Outcome: relay.Unknown, Cause: a.cause(err)}
+	}
+	return relay.Result{Outcome: relay.Aborted, Retryable: outcome.Retryable(err), Cause: a.cause(err)}
+}
+
+// isSuccess reports whether the handler's answer says that its work was done.
+func (w *response) isSuccess() bool {
+	if w.last != nil && len(w.last.held) > 0 && !w.last.isSuccess() {
+		return false
+	}
+	return w.status < http.StatusBadRequest && !w.reportsError()
+}

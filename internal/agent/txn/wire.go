@@ -1,0 +1,96 @@
+package txn
+
+import (
+	"context"
+	"time"
+
+	"github.com/placewell/placewell/internal/agent/travel"
+	"github.com/placewell/placewell/internal/base/field"
+	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// Depart readies a call's scope for another process, and returns what Join needs there.
+// The writes that this process has started are in place first, so that the method sees them.
+func (s *Scope) Depart(ctx context.Context, by kv.Writer) ([]byte, error) {
+	if err := s.begin(ctx, by); err != nil {
+		return nil, err
+	}
+	if err := s.await(ctx); err != nil {
+		return nil, err
+	}
+	return field.AppendUints(s.id.Append(make([]byte, 0, 32)), uint64(max(time.Until(s.deadline), 0))), nil
+}
+
+// Join starts a branch of a transaction that has begun. It is given a kv.Txn and the time that
+// is left, by Depart or by a gateway. The caller must Close it.
+func Join(ctx context.Context, store kv.Store, encoded []byte) (*Scope, error) {
+	in := field.Read(encoded)
+	id, left := kv.ReadTxn(&in), time.Duration(in.Uint())
+	if in.Failed() {
+		return nil, outcome.Refused("the call names no transaction")
+	}
+	s := newBranch(ctx, store, id, left)
+	s.begun = true
+	return s, nil
+}
+
+// AppendReport adds to a reply all that a closed branch has done. Both ends are one build.
+func (s *Scope) AppendReport(reply []byte) []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	start := len(reply)
+	reply = appendError(appendError(reply, s.broken), s.failed)
+	reply = field.AppendUints(reply, field.Flags(s.wrote), uint64(s.bytes))
+	for _, k := range s.keys {
+		reply = field.AppendUints(k.Key.Append(reply), k.Mark, field.Flags(k.read, k.locked))
+	}
+	return field.EndSuffix(reply, start)
+}
+
+// CutReport gives a call's scope the report at the end of its reply, and returns the rest.
+func (s *Scope) CutReport(reply []byte, witness travel.Witness) (rest []byte, _ error) {
+	rest, report, ok := field.CutSuffix(reply)
+	in := field.Read(report)
+	broken, failed := readError(&in, witness), readError(&in, witness)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.breakOff(broken)
+	s.fail(failed)
+	if in.Uint() != 0 {
+		s.noteWrite()
+	}
+	s.addBytes(int(in.Uint()))
+	for in.More() {
+		var read, locked bool
+		place, mark := s.use(kv.ReadKey(&in)), in.Uint()
+		in.Flags(&read, &locked)
+		s.keys[place].locked = s.keys[place].locked || locked
+		if read {
+			s.noteRead(place, mark)
+		}
+	}
+	if !ok || in.Failed() {
+		return nil, outcome.Unknown("the reply's report of its transaction was malformed")
+	}
+	return rest, nil
+}
+
+func appendError(buf []byte, err error) []byte {
+	if err == nil {
+		return field.AppendBytes(buf, "")
+	}
+	return field.AppendBytes(buf, travel.Append(nil, "", err))
+}
+
+func readError(in *field.Reader, witness travel.Witness) error {
+	encoded := in.Bytes()
+	if encoded == nil {
+		return nil
+	}
+	decoded, err := travel.Decode(encoded, witness)
+	if err != nil {
+		return err
+	}
+	return decoded
+}

@@ -1,0 +1,66 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/gateway/ledger"
+	"github.com/placewell/placewell/internal/transport/relay"
+)
+
+// abortedOutcome is the value of OutcomeHeader for a request whose transaction wrote nothing. It is counted as failed.
+const abortedOutcome = "aborted"
+
+var (
+	errAborted = notice{
+		outcome: failed, aborted: true, status: http.StatusInternalServerError,
+		text: "the request failed, and its transaction wrote nothing",
+	}
+	errAbortedRetryable = notice{
+		outcome: failed, aborted: true, status: http.StatusConflict, retryable: "true",
+		text: "the request met a conflict or a fault, and its transaction wrote nothing; it may be sent again, with a new key if it had one",
+	}
+	errLongAnswer = fmt.Errorf("the answer is over %d KiB with its header", ledger.MaxAnswer>>10)
+)
+
+// abortion is the notice for a transaction that wrote nothing. It invites a new key, so it does not suit a later hop.
+func (q *request) abortion(result relay.Result) notice {
+	switch {
+	case q.laterHop:
+		return errFailedHop.because(result.Cause)
+	case result.Retryable:
+		return errAbortedRetryable.because(result.Cause)
+	}
+	return errAborted.because(result.Cause)
+}
+
+// decide ends the transaction of a keyed request whose forwarding has ended with err, and leaves the client's answer in q.reply.
+// Only this gateway can commit it, so whatever became of the process, an answer that is not committed here is aborted.
+func (id *identity) decide(err error) error {
+	q, book := id.request, id.gateway.ledger
+	result := q.reply.Result
+	switch {
+	case err != nil:
+		result = q.abortedBy(err, true)
+	case len(q.reply.Encoded) > ledger.MaxAnswer:
+		result = q.abortedBy(errLongAnswer, false)
+	case result.Outcome == relay.Done:
+		err = book.Commit(q.attempt, q.reply.Decision, q.version.number, q.reply.Encoded, id.links(q.reply.Encoded)...)
+		if !errors.Is(err, outcome.ErrAborted) {
+			return err
+		}
+		q.reply.Answer = relay.Answer{Result: q.abortedBy(err, true)}
+		return nil
+	}
+	result.Outcome = relay.Aborted
+	q.reply.Answer = relay.Answer{Result: result}
+	book.Abort(q.attempt, q.reply.Decision, q.version.number, q.reply.Append(nil))
+	return nil
+}
+
+func (q *request) abortedBy(cause error, retryable bool) relay.Result {
+	q.gateway.warn(q.r, failed, cause)
+	return relay.Result{Outcome: relay.Aborted, Retryable: retryable, Cause: cause.Error()}
+}
