@@ -91,6 +91,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [replica-speed](replica-speed.md) | What a commit costs |
 | [follower-receipts](follower-receipts.md) | A write in one and a half round trips, against a witness |
 | [write-latency](write-latency.md) | Where a write's time goes on real machines, and a collapse with many clients |
+| [write-wake-ups](write-wake-ups.md) | Why fewer wake-ups did not halve the cost of a write |
 | [store-batches](store-batches.md) | Where writes are decided, for two engines |
 | [store-speed](store-speed.md) | What an operation costs, and where its tail came from |
 | [store-cost](store-cost.md) | What state costs a request: spare followers, and batches that follow a shortage of cores |
