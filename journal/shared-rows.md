@@ -33,6 +33,9 @@ the instant that any of its requests names. Each answer gives the instant of the
 shard that writes to another. So an intent comes before its decision, that before each resolution, and those before the decision's deletion, whatever the
 clocks say. A slot's release comes before its grant in the same way. The commits up to one instant, on every shard, are then a state in which the store could have crashed.
 
+An instant never falls, so the wall clock here is not the leader's own. It is a time that a majority of the shard's servers have reached, and a shard of
+fewer than three borrows servers from the others. One host whose clock is a year ahead is outvoted. Clients never use their own clocks.
+
 The other way to a consistent cut is to hold all shards' writes for a moment, as a full backup does. Once a second that would show in p99, and one shard
 that is down would stop the others' backups. It was not built.
 

@@ -45,9 +45,10 @@ type job struct {
 	request kv.Request
 	change  func(*shard.Batch) // in place of request
 	answer  kv.Answer
-	relay   bool  // its client listens for a follower's word
-	relayed bool  // a follower has been given its receipt
-	err     error // of its batch, or the job's own refusal
+	seen    *kv.InstantClock // its server's
+	relay   bool             // its client listens for a follower's word
+	relayed bool             // a follower has been given its receipt
+	err     error            // of its batch, or the job's own refusal
 	// reads is set for a read, which goes through a batch of writes if it has met a lock.
 	reads     bool
 	blockedAt time.Time
@@ -76,6 +77,7 @@ func endAll(jobs []*job, err error) {
 			close(j.done)
 			continue
 		}
+		j.stamp()
 		reply = j.answer.Append(reply[:0])
 		if j.relayed {
 			replies.Defer(j.call, reply)
@@ -223,9 +225,12 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 		s.callRoll(work, batch)
 		return jobs, true
 	}
+	batch.After(s.peers.Instant()) // A change may act on what another shard has answered.
+	batch.After(s.wallClock.now(work, s.peers, batch.Settings()))
 	var taken, guessed []*job
 	for left = jobs; len(left) > 0 && batch.Room(); left = left[1:] {
 		j := left[0]
+		batch.After(j.request.Instant)
 		switch misdirected := checkShard(j.ctx, batch.View, j.request.Epoch); {
 		case j.ctx.Err() != nil:
 			j.end(errGone)
@@ -251,6 +256,7 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 		}
 	}
 	changes, idle, err := batch.Finish()
+	s.witness(batch.View)
 	ended := s.noteTransactions(batch)
 	s.guessed.Add(int64(len(guessed)))
 	endAll(guessed, refusal(err))

@@ -39,7 +39,7 @@ func TestABatchReadsAheadOnlyForWritesThatMayFit(t *testing.T) {
 		j.request.Key, j.request.Value = kv.Key{Space: "large", Name: fmt.Sprint(i)}, value
 		jobs = append(jobs, j)
 	}
-	(&server{engine: counting}).runBatch(t.Context(), jobs)
+	(&server{peers: new(kv.Client), engine: counting}).runBatch(t.Context(), jobs)
 	if counting.readAhead == 0 || counting.readAhead > 10 {
 		t.Errorf("a batch read %d rows ahead, though only a few large writes fit in it", counting.readAhead)
 	}

@@ -34,6 +34,7 @@ func (s *server) register(server *rpc.Server) {
 	kv.OpBegin.Handle(all, s.beginGeneration)
 	kv.OpLastCommit.Handle(all, s.history.lastCommit)
 	kv.OpSpaces.Handle(all, s.spaces)
+	kv.OpWallClock.Handle(all, func(context.Context, struct{}) (kv.Instant, error) { return kv.InstantOf(time.Now()), nil })
 	kv.OpSnapshot.Handle(all, s.snapshot)
 	kv.OpConfigure.Handle(all, s.configure)
 	kv.OpLoad.Handle(all, s.load)
@@ -63,6 +64,7 @@ func (s *server) operate(call rpc.Taken) bool {
 	}
 	j := spareJobs.Get().(*job)
 	j.ctx, j.call, j.relay = call.Context(), call, op == kv.OpSwapRelayed
+	j.seen = &s.seen
 	switch err := j.request.Parse(call.Request()); {
 	case err != nil:
 		j.end(refusal(err))
@@ -85,7 +87,7 @@ func (s *server) await(ctx context.Context, _ struct{}) (kv.Description, error) 
 	d.Holder = new(kv.Holder)
 	if err == nil {
 		err = s.viewAnyShard(ctx, nil, func(v *shard.View) {
-			d.Time, d.Holder.Shard = v.Date(), v.Settings().ID()
+			d.Time, d.Instant, d.Holder.Shard = v.Date(), v.Instant(), v.Settings().ID()
 		})
 	}
 	if err != nil {

@@ -76,6 +76,7 @@ func (s *server) viewAnyShard(ctx context.Context, requests []*kv.Request, read 
 	defer cancel()
 	return refusal(s.engine.View(ctx, func(reader engine.Reader) error {
 		v := shard.NewView(reader, requests)
+		s.witness(v)
 		read(v)
 		return v.Err()
 	}))

@@ -61,5 +61,8 @@ func (s *server) list(ctx context.Context, _ uint16, request, reply []byte) ([]b
 			return nil, refusal(err)
 		}
 	}
+	if listing.Instant != 0 {
+		answer.Instant = s.seen.Instant()
+	}
 	return answer.Append(reply), nil
 }

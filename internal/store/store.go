@@ -75,6 +75,8 @@ type server struct {
 	forwarder     forwarder
 	giving        chan struct{} // wakes the mover
 	history       history
+	wallClock     wallClock
+	seen          kv.InstantClock // of every state of its own shard that it has read or made
 	failing       atomic.Bool
 	stopped       atomic.Bool     // as the last batch found the shard
 	hasShard      atomic.Bool     // once its database has been seen to

@@ -31,6 +31,9 @@ var (
 // Client is a Store whose records are on shard servers. It finds each shard's
 // serving member and follows it through failures. It is safe for concurrent use.
 type Client struct {
+	// InstantClock rises with each answer. Each write commits at an instant above it.
+	InstantClock
+
 	dialer *rpc.Dialer
 	pool   *rpc.Pool
 	ctx    context.Context // ends with Close
@@ -139,7 +142,7 @@ func (c *Client) Get(ctx context.Context, key Key) (Record, error) {
 	a := c.newAttempts(ctx)
 	answer, err := c.atOwner(&a, key.Slot(), func(l *link, epoch uint64) (Answer, error) {
 		request := Request{Epoch: epoch, Write: Write{Key: key}}
-		return l.ask(&a, OpGet, l.encoder(&a, &request))
+		return l.ask(&a, OpGet, &request.Instant, l.encoder(&a, &request))
 	})
 	return answer.Record, err
 }

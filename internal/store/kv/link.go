@@ -181,10 +181,12 @@ func exchange(ctx context.Context, p *path, op uint16, valueBytes int, encode fu
 	return answer, err
 }
 
-// ask runs an operation that changes nothing.
-func (l *link) ask(a *attempts, op uint16, encode func([]byte) []byte) (answer Answer, err error) {
+// ask runs an operation that changes nothing. It sets instant before each call of encode.
+func (l *link) ask(a *attempts, op uint16, instant *Instant, encode func([]byte) []byte) (answer Answer, err error) {
 	err = l.do(a, func(p *path) (err error) {
+		*instant = l.client.instantFor(p)
 		answer, err = exchange(a.ctx, p, op, 0, encode)
+		l.client.Witness(answer.Instant)
 		return err
 	})
 	if err != nil {
@@ -208,11 +210,13 @@ func (l *link) write(a *attempts, r *Request) (answer Answer, err error) {
 			r.Issued = p.description.Time // No copy is in doubt, so the ticket may have a new date.
 		}
 		r.offerToWait(a, p)
+		r.Instant = l.client.instantFor(p)
 		if first := a.deadline.IsZero(); first && p.via == 0 && l.relays.offered.Load() {
 			answer, err = l.relays.swap(a, p, r, p.conn.Probe())
 		} else {
 			answer, err = exchange(a.ctx, p, OpSwap, len(r.Value), r.Append)
 		}
+		l.client.Witness(answer.Instant)
 		if err != nil && !errors.Is(err, outcome.ErrRefused) {
 			r.Try++
 		}

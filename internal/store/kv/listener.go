@@ -119,6 +119,7 @@ func (l *listener) receive(r Receipt) {
 	if r.Client != l.incarnation {
 		return
 	}
+	l.client.Witness(r.Instant)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if at := l.find(r.Sequence); at >= 0 {

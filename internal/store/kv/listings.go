@@ -17,6 +17,6 @@ func (c *Client) list(ctx context.Context, from Listing) (Answer, error) {
 	a := c.newAttempts(ctx)
 	return c.atOwner(&a, from.Slot, func(l *link, epoch uint64) (Answer, error) {
 		from.Epoch = epoch
-		return l.ask(&a, OpList, from.Append)
+		return l.ask(&a, OpList, &from.Instant, from.Append)
 	})
 }

@@ -16,6 +16,8 @@ type Listing struct {
 	Epoch uint64
 	From  Key
 	Slot  int
+	// Instant is as in a Request. The Next of a Page has none.
+	Instant Instant
 }
 
 // ListAfter returns the listing of the records that follow key.
@@ -38,15 +40,16 @@ type Entry struct {
 }
 
 // Append appends the encoding of l.
-func (l Listing) Append(buf []byte) []byte {
+func (l *Listing) Append(buf []byte) []byte {
 	buf = field.AppendBytes(field.AppendBytes(buf, l.From.Space), l.From.Name)
-	return field.AppendUints(buf, l.Epoch, uint64(l.Slot))
+	return l.Instant.appendIfSet(field.AppendUints(buf, l.Epoch, uint64(l.Slot)))
 }
 
 // Parse reverses Append.
 func (l *Listing) Parse(b []byte) error {
 	in := field.Read(b)
 	*l = readListing(&in)
+	l.Instant = readInstant(&in, in.More())
 	return cmp.Or(in.End(), Key{Space: l.From.Space}.Validate())
 }
 

@@ -58,6 +58,8 @@ type Description struct {
 	Receipts bool
 	// Time, in the reply to OpAwait, is a date for Ticket.Issued.
 	Time uint64
+	// Instant, in the reply to OpAwait, is the shard's.
+	Instant Instant `cbor:",omitempty"`
 }
 
 // Founding lists the servers that a new shard is meant to have. Empty ones that were started with others refuse it.
@@ -127,6 +129,8 @@ type Ticket struct {
 type Request struct {
 	// Epoch is that of the client's Map.
 	Epoch uint64
+	// Instant, if set, is the highest that the client has seen, and asks for one in the answer.
+	Instant Instant
 	Ticket
 	Write
 	// Step, if set, says what to do with the Write.
@@ -163,6 +167,8 @@ const (
 type Answer struct {
 	Status Status
 	Record
+	// Instant is at least that of the state which gave the answer.
+	Instant Instant
 	// Map comes with Elsewhere if the shard's is newer than the client's.
 	Map *Map
 	// Waited is how long an operation took that met a lock. The client sets it, even beside an error.
@@ -178,10 +184,10 @@ func (r *Request) Append(buf []byte) []byte {
 	if r.Step != nil {
 		buf = r.Step.append(buf)
 	}
-	if r.Holder != 0 || r.Issued != 0 {
+	if r.Holder != 0 || r.Issued != 0 || r.Instant != 0 {
 		buf = field.AppendUints(buf, r.Holder, r.Issued)
 	}
-	return buf
+	return r.Instant.appendIfSet(buf)
 }
 
 // Parse reverses Append, and checks the limits. The Value refers to b.
@@ -200,12 +206,13 @@ func (r *Request) Parse(b []byte) (err error) {
 	if in.More() {
 		r.Holder, r.Issued = in.Uint(), in.Uint()
 	}
+	r.Instant = readInstant(&in, in.More())
 	return cmp.Or(err, in.End(), r.Validate())
 }
 
 // Append appends the encoding of a.
 func (a *Answer) Append(buf []byte) []byte {
-	buf = a.append(field.AppendUints(buf, uint64(a.Status)))
+	buf = a.append(a.Instant.appendAfter(buf, uint64(a.Status), timedAnswer))
 	if a.Map != nil {
 		buf = a.Map.Append(buf)
 	}
@@ -215,7 +222,11 @@ func (a *Answer) Append(buf []byte) []byte {
 // Parse reverses Append. The Value refers to b.
 func (a *Answer) Parse(b []byte) (err error) {
 	in := field.Read(b)
-	*a = Answer{Status: Status(in.Int(int(Overflow))), Record: readRecord(&in)}
+	status, instant := readTimed(&in, timedAnswer)
+	if status > uint64(Overflow) {
+		return field.ErrMalformed
+	}
+	*a = Answer{Status: Status(status), Instant: instant, Record: readRecord(&in)}
 	if in.More() {
 		a.Map, err = ReadMap(&in)
 	}

@@ -10,18 +10,25 @@ import (
 const OpSubscribe = rpc.Op[uint64, struct{}](18)
 
 // A Receipt says that the write with a ticket was applied, and is durable.
-type Receipt struct{ Client, Sequence, Revision uint64 }
+type Receipt struct {
+	Client, Sequence, Revision uint64
+	// Instant is as in an Answer.
+	Instant Instant
+}
 
 // Append appends the encoding of r.
 func (r Receipt) Append(buf []byte) []byte {
-	return field.AppendUints(buf, r.Client, r.Sequence, r.Revision)
+	buf = r.Instant.appendAfter(field.AppendUints(buf, r.Client), r.Sequence, timedReceipt)
+	return field.AppendUints(buf, r.Revision)
 }
 
 // ReadReceipts visits the receipts that follow one another in b.
 func ReadReceipts(b []byte, visit func(Receipt)) error {
 	in := field.Read(b)
 	for in.More() {
-		if r := (Receipt{in.Uint(), in.Uint(), in.Uint()}); !in.Failed() {
+		r := Receipt{Client: in.Uint()}
+		r.Sequence, r.Instant = readTimed(&in, timedReceipt)
+		if r.Revision = in.Uint(); !in.Failed() {
 			visit(r)
 		}
 	}

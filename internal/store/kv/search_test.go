@@ -92,7 +92,7 @@ func TestAClientUsesOnlyTheServersOfItsNewestMap(t *testing.T) {
 			}
 			if before != client.routes.Load().links[0] {
 				request := Request{Write: Write{Key: key}}
-				if _, err := before.ask(&attempts{ctx: t.Context(), closed: t.Context()}, OpGet, request.Append); !errors.Is(err, errRetired) {
+				if _, err := before.ask(&attempts{ctx: t.Context(), closed: t.Context()}, OpGet, &request.Instant, request.Append); !errors.Is(err, errRetired) {
 					t.Errorf("a read that began under the old store gave %v", err)
 				}
 			}

@@ -53,9 +53,9 @@ func (l *link) step(a *attempts, r *Request) (Answer, error) {
 	case r.Step.NeedsTicket():
 		return l.write(a, r)
 	case r.Step.Reads():
-		return l.ask(a, OpGet, l.encoder(a, r))
+		return l.ask(a, OpGet, &r.Instant, l.encoder(a, r))
 	}
-	return l.ask(a, OpSwap, l.encoder(a, r))
+	return l.ask(a, OpSwap, &r.Instant, l.encoder(a, r))
 }
 
 // encoder returns the encoding of r for whichever server the link leads to.

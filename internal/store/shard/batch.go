@@ -57,6 +57,7 @@ func NewBatch(txn engine.Txn, writes []*kv.Request) *Batch {
 		b.head.now += surely(min(max(reading.Time-b.head.reading.Time, 0), maxStep))
 	}
 	b.head.reading = reading
+	b.After(b.head.instant)
 	b.expire(minExpiry + 2*len(writes))
 	return b
 }

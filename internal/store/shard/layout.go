@@ -6,7 +6,7 @@
 // The rows, by the first byte of their keys:
 //
 //	c                    settings: map, floor and owned slots
-//	h                    head: format, revision counter, time, progress of expiry
+//	h                    head: format, revision counter, time, instant, progress of expiry
 //	l                    generation: its number, and whether the shard has stopped
 //	m                    the managers' seal
 //	n                    the mark of the latest restore
@@ -100,6 +100,8 @@ type head struct {
 	tailsFrom, tailsTo millis
 	// used is set by the first write of a client.
 	used bool
+	// instant is that of the commit which wrote the row.
+	instant kv.Instant
 }
 
 func (h *head) hasTails() bool { return h.tailsTo != 0 && h.tailsFrom <= h.tailsTo }
@@ -110,7 +112,11 @@ const origin = 10 * kv.MaxExpiry
 func (h *head) append(buf []byte) []byte {
 	buf = field.AppendUints(buf, h.format, h.revision, uint64(h.now), h.reading.Clock, uint64(h.reading.Time),
 		h.tailsFrom, h.tailsTo, field.Flags(h.used))
-	return field.AppendBytes(buf, h.nextAlarm)
+	buf = field.AppendBytes(buf, h.nextAlarm)
+	if h.instant != 0 {
+		buf = field.AppendUints(buf, uint64(h.instant))
+	}
+	return buf
 }
 
 func (h *head) parse(b []byte) error {
@@ -128,6 +134,9 @@ func (h *head) parse(b []byte) error {
 	h.tailsFrom, h.tailsTo = in.Uint(), in.Uint()
 	in.Flags(&h.used)
 	h.nextAlarm = string(in.Bytes())
+	if in.More() {
+		h.instant = kv.Instant(in.Uint())
+	}
 	return in.End()
 }
 
