@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,7 +66,7 @@ func (s *stores) run() {
 	var jobs sync.WaitGroup
 	jobs.Go(func() { s.persist("raising the store's version floor", &s.work, s.raiseFloor) })
 	jobs.Go(func() { s.persist("checking the store's shards", &s.work, s.watch) })
-	jobs.Go(func() { s.persist("adding a shard", &s.discovered, s.install) })
+	jobs.Go(func() { s.persist("moving slots", &s.discovered, s.install) })
 	jobs.Go(func() { s.persist("reading the store's schemas", &s.discovered, s.audit) })
 	jobs.Go(s.balanceLeads)
 	jobs.Wait()
@@ -176,6 +177,11 @@ func (s *stores) add(ctx context.Context, servers []string) (*kv.Map, error) {
 	// A mistyped address must not reach the log.
 	if err := s.client.Probe(ctx, servers); err != nil {
 		return nil, fmt.Errorf("the new shard's servers: %s", err.Error())
+	}
+	if topology.Map != nil {
+		if err := cmp.Or(s.leaderState.requireUpgraded("moving slots"), s.client.RequireRelease(ctx, next)); err != nil {
+			return nil, err
+		}
 	}
 	if err := s.checkNewShard(ctx, servers); err != nil {
 		return nil, err

@@ -30,7 +30,8 @@ func (s *server) register(server *rpc.Server) {
 		s.forwarder.offer(mux, kv.OpGet, kv.OpSwap, kv.OpList, uint16(kv.OpCheckLoss))
 	}
 	s.forwarder.offer(all, uint16(kv.OpSpaces), uint16(kv.OpConfigure), uint16(kv.OpLoad), uint16(kv.OpReseal), uint16(kv.OpHold), uint16(kv.OpClaim))
-	s.forwarder.offer(all, uint16(kv.OpBegin), uint16(kv.OpRestore))
+	s.forwarder.offer(all, uint16(kv.OpBegin), uint16(kv.OpRestore), uint16(kv.OpTransfer))
+	kv.OpTransfer.Handle(all, s.take)
 	kv.OpBegin.Handle(all, s.beginGeneration)
 	kv.OpLastCommit.Handle(all, s.history.lastCommit)
 	kv.OpSpaces.Handle(all, s.spaces)
@@ -151,10 +152,6 @@ func (s *server) configure(ctx context.Context, want kv.Settings) (has kv.Settin
 
 func (s *server) load(ctx context.Context, load kv.Load) (status kv.Status, err error) {
 	var rejected error
-	err = s.change(ctx, func(b *shard.Batch) {
-		if rejected = checkUnnamedLoad(ctx, b.Settings(), load); rejected == nil {
-			status, rejected = b.Load(load, time.Now())
-		}
-	})
+	err = s.change(ctx, func(b *shard.Batch) { status, rejected = b.Load(load, time.Now()) })
 	return status, cmp.Or(err, rejected)
 }

@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/engine"
@@ -35,26 +34,6 @@ func checkID(ctx context.Context, held kv.ShardID) error {
 		return outcome.Refused("the call names no shard")
 	case named != kv.Unnamed && held != kv.Unnamed && named != held:
 		return outcome.Refused("this server holds %v, and the call is for %v", held, named)
-	}
-	return nil
-}
-
-// checkUnnamedLoad refuses a step of a move from a server of v0.6.0 unless the shard's own map gives it
-// all the slots. No shard but the one that they are moving to can have such a map.
-func checkUnnamedLoad(ctx context.Context, has kv.Settings, load kv.Load) error {
-	if kv.ShardID(rpc.GroupOf(ctx)) != kv.Unnamed || has.Map == nil {
-		return nil
-	}
-	var page kv.Page
-	if len(load.Page) > 0 {
-		if err := page.Parse(load.Page); err != nil {
-			return err
-		}
-	}
-	holdsGrant := func(own kv.Span) bool { return own.From <= load.Grant.From && load.Grant.To <= own.To }
-	foreign := func(e kv.Entry) bool { return has.Map.Owner(page.Key(e).Slot()) != has.Index }
-	if slices.ContainsFunc(page.Entries, foreign) || load.Grant != (kv.Span{}) && !slices.ContainsFunc(has.Map.Spans(has.Index), holdsGrant) {
-		return outcome.Refused("this server holds %v, and the records are moving to another", has.ID())
 	}
 	return nil
 }

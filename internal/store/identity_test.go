@@ -64,6 +64,7 @@ func TestAMoveOutlastsAnAddressThatLeadsToAnotherShard(t *testing.T) {
 
 			c.shards = must.Have(c.shards.Add(taker))(t)
 			must.Pass(t, c.manager.SetUpNewest(t.Context(), setMap(c.manager, c.shards)))
+			must.Pass(t, c.manager.Configure(t.Context(), kv.Settings{Index: 2, Format: kv.RowFormat}))
 			must.Pass(t, c.manager.Configure(t.Context(), kv.Settings{Map: c.shards, Index: 0}))
 			must.Eventually(t, "the first shard has given up its slots", func() bool {
 				return c.manager.Inspect(t.Context(), c.shards.Shards[0]).Settings.Settled
@@ -162,13 +163,10 @@ func TestAServerChecksTheWorkOfAClientThatNamesNoShard(t *testing.T) {
 		page := kv.Page{Next: kv.Listing{From: kv.Key{Space: "s"}}, Entries: []kv.Entry{{Name: name, Record: kv.Record{Revision: 1}}}}
 		return kv.Load{Page: page.Append(nil)}
 	}
-	for what, load := range map[string]kv.Load{"page": pageOf(movingName(3)), "grant": {Grant: kv.Unlisted(3).Spans(2)[0]}} {
-		if _, err := kv.OpLoad.Call(t.Context(), conn, load); err == nil || !strings.Contains(err.Error(), "moving to another") {
-			t.Errorf("the third shard's %s gave %v", what, err)
+	for _, load := range []kv.Load{{}, pageOf(movingName(2)), pageOf(movingName(3))} {
+		if _, err := kv.OpLoad.Call(t.Context(), conn, load); err == nil || !strings.Contains(err.Error(), "waits for the upgrade") {
+			t.Errorf("a step of its move gave %v", err)
 		}
-	}
-	for _, own := range []kv.Load{{}, pageOf(movingName(2)), {Grant: c.shards.Spans(1)[0]}} {
-		must.Have(kv.OpLoad.Call(t.Context(), conn, own))(t)
 	}
 	read := kv.Request{Epoch: c.shards.Epoch, Write: kv.Write{Key: kv.Key{Space: "s", Name: movingName(2)}}}
 	must.Have(conn.Call(t.Context(), kv.OpGet, read.Append(nil), nil))(t)

@@ -18,13 +18,30 @@ const (
 	longestListRest = 200 * time.Millisecond
 )
 
-// listTurn holds the time at which the next page may be read, and is empty while one is.
-type listTurn chan time.Time
+// A restingTurn holds the time at which the next piece of work may begin, and is empty while one runs.
+type restingTurn chan time.Time
 
-func newListTurn() listTurn {
-	turn := make(listTurn, 1)
+func newRestingTurn() restingTurn {
+	turn := make(restingTurn, 1)
 	turn <- time.Time{}
 	return turn
+}
+
+// take waits for the turn and runs work, which says how long the next must wait.
+func (turn restingTurn) take(ctx context.Context, work func() (rest time.Duration)) error {
+	var next time.Time
+	select {
+	case next = <-turn:
+		defer func() { turn <- next }()
+	case <-ctx.Done():
+		return errGone
+	}
+	if !sleep.For(ctx, time.Until(next)) {
+		return errGone
+	}
+	rest := work()
+	next = time.Now().Add(rest)
+	return nil
 }
 
 // list serves kv.OpList.
@@ -33,27 +50,19 @@ func (s *server) list(ctx context.Context, _ uint16, request, reply []byte) ([]b
 	if err := listing.Parse(request); err != nil {
 		return nil, refusal(err)
 	}
-	var next time.Time
-	select {
-	case next = <-s.listTurn:
-		defer func() { s.listTurn <- next }()
-	case <-ctx.Done():
-		return nil, errGone
-	}
-	if !sleep.For(ctx, time.Until(next)) {
-		return nil, errGone
-	}
 	var answer kv.Answer
 	var locked []kv.Key
-	var misdirected error
-	err := s.viewRecords(ctx, nil, func(v *shard.View) {
-		began := time.Now()
-		misdirected = checkShard(ctx, v, listing.Epoch)
-		answer = v.List(listing)
-		locked = v.Locked
-		next = time.Now().Add(min(listRest*time.Since(began), longestListRest))
+	var misdirected, failure error
+	err := s.listTurn.take(ctx, func() (rest time.Duration) {
+		failure = s.viewRecords(ctx, nil, func(v *shard.View) {
+			began := time.Now()
+			misdirected = checkShard(ctx, v, listing.Epoch)
+			answer = v.List(listing)
+			locked, rest = v.Locked, min(listRest*time.Since(began), longestListRest)
+		})
+		return rest
 	})
-	if err = cmp.Or(err, misdirected); err != nil {
+	if err = cmp.Or(err, failure, misdirected); err != nil {
 		return nil, err
 	}
 	if len(locked) > 0 {

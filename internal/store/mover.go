@@ -1,180 +1,222 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/shard"
 )
 
-// freezeTarget is how long a move should keep a key waiting. The number of slots
-// in each step is adjusted to it.
-const freezeTarget = 50 * time.Millisecond
+const (
+	// intakeRate is how many bytes of rows a shard copies in a second, from all its givers together.
+	intakeRate = 64 << 20
+	// restartAfter is how long a move may fail before its copy is given up, so that its log does not fill the disk.
+	restartAfter = 10 * time.Minute
+)
+
+// errOvertaken says that another server has gone on with a move, or that one of its shards is in another layout or generation.
+var errOvertaken = errors.New("the move has been overtaken")
 
 func (s *server) wakeMover() {
 	sleep.Wake(s.giving)
 }
 
-// runMover hands slots to the newest shard whenever a batch has found some to
+// runMover hands slots to other shards whenever a batch has found some to
 // give. All progress is in the shards, so whichever server serves next goes on.
 func (s *server) runMover(ctx context.Context) {
-	for steps := (stride{width: 16}); ; {
+	for m := (mover{server: s}); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-s.giving:
 		}
-		if frozen, err := s.moveStep(ctx, steps.width); err != nil {
+		if err := m.run(ctx); err != nil && sleep.For(ctx, shard.TickEvery) && !errors.Is(err, errOvertaken) {
 			s.log.Warn("moving slots failed, and will be tried again", "error", err)
-			sleep.For(ctx, shard.TickEvery)
-		} else {
-			steps.adjust(frozen)
 		}
 	}
 }
 
-// A freeze is how long a step kept its slots waiting.
-type freeze struct {
-	// probe is the time of a load with no records, and copying that of all the spaces.
-	probe, copying time.Duration
-	spaces         int
-	// empty has the time of each space that had no record to move.
-	empty []time.Duration
+// A mover takes a giver through the steps that package shard describes.
+type mover struct {
+	*server
+	move  kv.Move
+	taker int
+	heard time.Time // when the move began, or the taker last took a page
 }
 
-// A stride chooses the number of slots in each step.
-type stride struct {
-	width int
-	// emptyRead is the mean time that it has lately taken to find nothing in a space.
-	// Reads wait their turn, so on a fast disk that is far above the time of a probe.
-	emptyRead time.Duration
-}
-
-// adjust narrows the steps only for the time that grows with their records. Each space costs
-// a read and a load however narrow the step is.
-func (s *stride) adjust(frozen freeze) {
-	for _, took := range frozen.empty {
-		s.emptyRead += (took - s.emptyRead) / 8
-	}
-	switch fixed := max(frozen.probe, s.emptyRead) * time.Duration(2*frozen.spaces); {
-	case frozen.copying < max(freezeTarget/2, fixed):
-		s.width = min(2*s.width, kv.Slots/16)
-	case frozen.copying > max(freezeTarget, 2*fixed):
-		s.width = max(s.width/2, 1)
-	}
-}
-
-// moveStep takes some slots through the steps described in package shard.
-func (s *server) moveStep(ctx context.Context, width int) (frozen freeze, err error) {
-	// Slots are released only while their new shard answers, and has room.
-	var settings kv.Settings
-	var begun bool
-	if err := s.viewRecords(ctx, nil, func(v *shard.View) { settings, begun = v.Settings(), v.Leaving() }); err != nil {
-		return frozen, err
-	}
-	if settings.Map == nil {
-		return frozen, errStepOvertaken
-	}
-	s.peers.SetMap(settings.Map)
-	start, newest := time.Now(), len(settings.Map.Shards)-1
-	if err := s.peers.Load(ctx, newest, kv.Load{Generation: settings.Generation}); err != nil && (!begun || !errors.Is(err, kv.ErrFull)) {
-		return frozen, err
-	}
-	frozen.probe = time.Since(start)
-
-	var grant kv.Load
-	err = s.change(ctx, func(b *shard.Batch) { grant, settings = b.Release(width), b.Settings() })
-	if err != nil || grant.Grant == (kv.Span{}) {
-		return frozen, err
-	}
-	if len(settings.Map.Shards)-1 != newest {
-		return frozen, errStepOvertaken
-	}
-	current := step{server: s, span: grant.Grant, generation: grant.Generation, taker: newest}
-	if err := current.view(ctx, func(v *shard.View) { current.spaces = v.Spaces() }); err != nil {
-		return frozen, err
-	}
-	if err := current.offer(ctx, grant, &frozen); err != nil {
-		return frozen, err
-	}
-	return frozen, current.discard(ctx)
-}
-
-var errStepOvertaken = errors.New("the shard's rows have changed under a step of the move")
-
-// A step is the move of the slots that a shard released in one generation. It reads and deletes nothing in another.
-type step struct {
-	server     *server
-	span       kv.Span
-	generation uint64
-	taker      int
-	spaces     []string
-}
-
-func (s step) view(ctx context.Context, read func(*shard.View)) error {
-	var leaving bool
-	err := s.server.viewRecords(ctx, nil, func(v *shard.View) {
-		read(v)
-		leaving = v.StillLeaving(s.span, s.generation)
+func (m *mover) run(ctx context.Context) error {
+	var (
+		move    kv.Move
+		shards  *kv.Map
+		granted bool
+	)
+	err := m.change(ctx, func(b *shard.Batch) {
+		if m.move.ID != 0 && time.Since(m.heard) > restartAfter {
+			b.Restart(m.move)
+		}
+		move = b.BeginMove()
+		shards, granted = b.Settings().Map, b.Granted(move) != nil
 	})
-	if err == nil && !leaving {
-		return errStepOvertaken
+	if err != nil || move.ID == 0 {
+		return err
 	}
-	return err
-}
-
-// offer returns nil once the new shard has taken each slot of the grant, now or before.
-func (s step) offer(ctx context.Context, grant kv.Load, frozen *freeze) error {
-	start := time.Now()
-	for _, space := range s.spaces {
-		began := time.Now()
-		records, err := s.copySpace(ctx, space)
-		if err != nil {
+	if move != m.move {
+		m.move, m.taker, m.heard = move, shards.Owner(move.Span.From), time.Now()
+	}
+	m.peers.SetMap(shards)
+	if !granted {
+		if err := m.handOver(ctx); err != nil {
 			return err
 		}
-		if records == 0 {
-			frozen.empty = append(frozen.empty, time.Since(began))
-		}
 	}
-	frozen.copying, frozen.spaces = time.Since(start), len(s.spaces)
-	return s.server.peers.Load(ctx, s.taker, grant)
+	if err := m.dropRows(ctx, func(v *shard.View) []kv.Span { return v.Granted(move) }); err != nil {
+		return err
+	}
+	if err := m.changeByPages(ctx, (*shard.Batch).DropLog); err != nil {
+		return err
+	}
+	return m.change(ctx, func(b *shard.Batch) { b.EndMove(move) })
 }
 
-func (s step) copySpace(ctx context.Context, space string) (records int, _ error) {
-	page := kv.Page{Next: kv.Listing{From: kv.Key{Space: space}, Slot: s.span.From}}
-	for page.Next.Slot < s.span.To {
-		if err := s.view(ctx, func(v *shard.View) { page = v.Page(page.Next, s.span.To) }); err != nil {
-			return records, err
-		}
-		if len(page.Entries) == 0 {
-			continue
-		}
-		records += len(page.Entries)
-		if err := s.server.peers.Load(ctx, s.taker, kv.Load{Page: page.Append(nil), Generation: s.generation}); err != nil {
-			return records, err
-		}
+// handOver returns nil once the taker owns the slots, and the giver knows it.
+func (m *mover) handOver(ctx context.Context) error {
+	if err := m.changeByPages(ctx, (*shard.Batch).DropLog); err != nil {
+		return err
 	}
-	return records, nil
+	progress, err := m.send(ctx, shard.Opening(m.move))
+	if err == nil && !progress.Granted && shard.Copying(progress.Cursor) {
+		progress, err = m.copyRows(ctx, progress.Cursor)
+	}
+	for err == nil && !progress.Granted {
+		progress, err = m.catchUp(ctx, progress.Cursor)
+	}
+	if err != nil {
+		return err
+	}
+	return m.change(ctx, func(b *shard.Batch) { b.NoteGrant(m.move) })
 }
 
-func (s step) discard(ctx context.Context) error {
-	for _, space := range s.spaces {
-		err := s.server.changeByPages(ctx, func(b *shard.Batch, from string) string {
-			if !b.StillLeaving(s.span, s.generation) {
-				return ""
-			}
-			return b.Discard(s.span, space, from)
+// copyRows reads each page while the one before it is on its way.
+func (m *mover) copyRows(ctx context.Context, cursor []byte) (progress kv.Progress, _ error) {
+	page, _, err := m.readPage(ctx, cursor)
+	for err == nil && shard.Copying(page.To) {
+		var sending errgroup.Group
+		sent := page
+		sending.Go(func() error {
+			_, err := m.send(ctx, sent)
+			return err
 		})
-		if err != nil {
-			return err
-		}
+		page, _, err = m.readPage(ctx, sent.To)
+		err = cmp.Or(sending.Wait(), err)
 	}
-	return s.server.change(ctx, func(b *shard.Batch) {
-		if b.StillLeaving(s.span, s.generation) {
-			b.Forget(s.span)
+	if err != nil {
+		return progress, err
+	}
+	return m.send(ctx, page)
+}
+
+// catchUp sends a page of the log, and releases the slots if that was all of it.
+func (m *mover) catchUp(ctx context.Context, cursor []byte) (kv.Progress, error) {
+	page, caughtUp, err := m.readPage(ctx, cursor)
+	if err != nil {
+		return kv.Progress{}, err
+	}
+	progress, err := m.send(ctx, page)
+	if err == nil && caughtUp && !page.Grant {
+		err = m.change(ctx, func(b *shard.Batch) { b.Release(m.move, progress) })
+	}
+	return progress, err
+}
+
+func (m *mover) readPage(ctx context.Context, cursor []byte) (page kv.Transfer, caughtUp bool, err error) {
+	err = m.viewRecords(ctx, nil, func(v *shard.View) {
+		if v.Move() == m.move && v.Granted(m.move) == nil {
+			page, caughtUp = v.Transfer(cursor)
 		}
 	})
+	if err == nil && page.Move != m.move {
+		err = errOvertaken
+	}
+	return page, caughtUp, err
+}
+
+func (m *mover) send(ctx context.Context, page kv.Transfer) (kv.Progress, error) {
+	progress, err := m.peers.Transfer(ctx, m.taker, page)
+	switch {
+	case err != nil:
+		return progress, err
+	case progress.Status == kv.Full:
+		return progress, kv.ErrFull
+	case progress.Taken:
+		m.heard = time.Now()
+	case progress.Status != kv.OK, !progress.Granted && len(page.From) > 0:
+		return progress, errOvertaken
+	}
+	return progress, nil
+}
+
+// take serves kv.OpTransfer.
+func (s *server) take(ctx context.Context, page kv.Transfer) (progress kv.Progress, err error) {
+	var rejected error
+	if len(page.From) == 0 {
+		err = s.change(ctx, func(b *shard.Batch) { progress, rejected = b.Expect(page.Move) })
+		if err = cmp.Or(err, rejected); err != nil || progress.Status != kv.OK || progress.Granted || len(progress.Cursor) > 0 {
+			return progress, err
+		}
+		if err := s.dropRows(ctx, func(v *shard.View) []kv.Span { return v.Unopened(page.Move) }); err != nil {
+			return progress, refusal(err)
+		}
+	}
+	if shard.Copying(page.From) && page.Released == 0 {
+		if err := s.intakeTurn.take(ctx, func() time.Duration { return time.Duration(len(page.Rows)) * time.Second / intakeRate }); err != nil {
+			return progress, err
+		}
+	}
+	err = s.change(ctx, func(b *shard.Batch) { progress, rejected = b.Take(page) })
+	return progress, cmp.Or(err, rejected)
+}
+
+// dropRows drops every row in some slots. It stops if they are no longer the ones to drop.
+func (s *server) dropRows(ctx context.Context, unwanted func(*shard.View) []kv.Span) error {
+	var spans []kv.Span
+	if err := s.viewRecords(ctx, nil, func(v *shard.View) { spans = unwanted(v) }); err != nil || len(spans) == 0 {
+		return cmp.Or(err, errOvertaken)
+	}
+	var overtaken error
+	still := func(v *shard.View) bool {
+		if !slices.Equal(unwanted(v), spans) {
+			overtaken = errOvertaken
+		}
+		return overtaken == nil
+	}
+	for _, span := range spans {
+		for from, to := "", ""; ; {
+			err := s.viewRecords(ctx, nil, func(v *shard.View) {
+				if still(v) {
+					from, to = v.NextRows(span, to)
+				}
+			})
+			for err == nil && overtaken == nil && from != "" {
+				err = s.change(ctx, func(b *shard.Batch) {
+					if still(b.View) {
+						from = b.DropRows(span, from, to)
+					}
+				})
+			}
+			if err = cmp.Or(err, overtaken); err != nil {
+				return err
+			}
+			if to == "" {
+				break
+			}
+		}
+	}
+	return nil
 }

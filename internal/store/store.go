@@ -2,7 +2,7 @@
 // batches, has package shard decide them, and has an engine make them durable.
 //
 // One goroutine runs the batches of writes, a few run those of reads, one sends
-// receipts, two resolve transactions, and one moves slots to a new shard. A server holds no state that
+// receipts, two resolve transactions, and one moves slots to other shards. A server holds no state that
 // matters: after any failure, clients send their writes again, to whichever server then serves.
 package store
 
@@ -70,7 +70,8 @@ type server struct {
 	keyTurns      keyTurns
 	lockWaits     lockWaits
 	resolver      resolver
-	listTurn      listTurn
+	listTurn      restingTurn
+	intakeTurn    restingTurn
 	relay         *relay
 	forwarder     forwarder
 	giving        chan struct{} // wakes the mover
@@ -109,7 +110,7 @@ func Run(ctx context.Context, config Config) error {
 	s.history.dir = dir
 	s.history.last.Store(&last)
 	s.history.shard.Store(uint64(last.Shard))
-	s.listTurn = newListTurn()
+	s.listTurn, s.intakeTurn = newRestingTurn(), newRestingTurn()
 	s.forwarder.group, _ = storage.(replicated)
 	s.forwarder.pool = kv.NewPool(config.Dialer)
 	s.register(listener)

@@ -84,11 +84,19 @@ func (c *Client) Install(ctx context.Context, m *Map) error {
 			return err
 		}
 	}
+	// Only shards of RowFormat move slots. A first shard has none to move, and is raised later.
+	var format uint64
+	if m.Layout() > 1 {
+		if err := c.RequireRelease(ctx, m); err != nil {
+			return err
+		}
+		format = RowFormat
+	}
 	for {
 		settled := true
 		// The newest goes first: no shard gives up a slot until it can take it.
 		for _, i := range slices.Backward(m.Present()) {
-			has, err := repeat(ctx, links[i], OpConfigure, Settings{Map: m, Index: i})
+			has, err := repeat(ctx, links[i], OpConfigure, Settings{Map: m, Index: i, Format: format})
 			if err != nil {
 				return err
 			}
@@ -138,13 +146,4 @@ func (c *Client) RaiseFloor(ctx context.Context, version uint64) error {
 			return err
 		}
 	}
-}
-
-// Load sends records to the given shard of the client's map.
-func (c *Client) Load(ctx context.Context, shard int, load Load) error {
-	status, err := callShard(ctx, c, shard, OpLoad, load)
-	if err != nil {
-		return err
-	}
-	return status.Err()
 }

@@ -33,7 +33,7 @@ var (
 	OpFound = rpc.Op[Founding, struct{}](13)
 	// OpConfigure changes a shard's settings and returns them.
 	OpConfigure = rpc.Op[Settings, Settings](14)
-	// OpLoad puts records into a shard from another, or from a backup.
+	// OpLoad puts records into a shard from a backup.
 	OpLoad = rpc.Op[Load, Status](15)
 	// OpCheckLoss is what a gateway of release.Previous asks before a replay. The answer is always no.
 	OpCheckLoss = rpc.Op[struct{}, bool](44)
@@ -95,14 +95,8 @@ type Settings struct {
 type Load struct {
 	// Page is an encoded Page, or empty.
 	Page []byte
-	// Restore marks a page of a backup. Only an unused shard takes it.
+	// Restore marks a page of a backup. Only an unused shard takes it. Any other is of a move by release.Previous.
 	Restore bool
-	// Grant ends the move of these slots, and Revision and Floor are their old
-	// shard's, which the new one must not fall below.
-	Grant           Span
-	Revision, Floor uint64
-	// Generation is that in which the old shard began the step. The new shard takes no load from one before its own.
-	Generation uint64 `cbor:",omitempty"`
 }
 
 // Span is the slots from From up to, but not including, To.

@@ -33,6 +33,8 @@ type Batch struct {
 	sessions map[uint64]*session
 	alarms   map[millis][]byte
 	ids      int // how many nextID has given
+	// The batch drops the rows with dropFrom <= key < dropTo.
+	dropFrom, dropTo string
 
 	// Transacted says that the batch has had a step of a transaction or on a counter.
 	Transacted bool
@@ -54,7 +56,7 @@ func NewBatch(txn engine.Txn, writes []*kv.Request) *Batch {
 	if reading.Exact {
 		b.head.now += reading.Time - b.head.reading.Time
 	} else if reading.Clock == b.head.reading.Clock {
-		b.head.now += surely(min(max(reading.Time-b.head.reading.Time, 0), maxStep))
+		b.advance(surely(min(max(reading.Time-b.head.reading.Time, 0), maxStep)))
 	}
 	b.head.reading = reading
 	b.After(b.head.instant)
@@ -73,6 +75,7 @@ func (b *Batch) Room() bool {
 func (b *Batch) set(key string, value []byte) {
 	b.rows[key], b.changed = value, append(b.changed, key)
 	b.size += len(key) + len(value) + 8
+	b.logChange(key)
 }
 
 // Swap answers a write, and applies it unless some copy of it has been.
@@ -149,7 +152,11 @@ func lost(r *kv.Request, to kv.Record) kv.Answer {
 // into a tail. Tails are in order of time, so an engine appends them, drops them
 // wholesale without reading them, and has only small rows to keep sorted.
 func (b *Batch) put(key string, old stored, r kv.Record, e kv.Expiry) {
-	s := stored{revision: r.Revision, value: r.Value}
+	b.putWith(key, old, r, e, parts{})
+}
+
+func (b *Batch) putWith(key string, old stored, r kv.Record, e kv.Expiry, more parts) {
+	s := stored{revision: r.Revision, value: r.Value, parts: more}
 	if e.TrimAfter > 0 || e.DeleteAfter > 0 {
 		s.expiry = kv.Expiry{
 			TrimAfter: duration(ceil(e.TrimAfter)), TrimTo: min(e.TrimTo, kv.MaxValue),
@@ -178,7 +185,8 @@ func (b *Batch) Finish() (changes engine.Changes, idle bool, err error) {
 	b.skipIfInherited()
 	idle = len(b.changed) == 0 && !b.Giving() && b.head.nextAlarm == "" && !b.head.hasTails()
 	changes.Format = b.head.format
-	changes.DropFrom, changes.DropTo = b.dropTails()
+	b.dropTails()
+	changes.DropFrom, changes.DropTo = b.dropFrom, b.dropTo
 	b.set(headKey, b.head.append(nil))
 	slices.Sort(b.changed)
 	changes.Rows = make([]engine.Row, 0, len(b.changed))

@@ -80,7 +80,7 @@ func (b *Batch) expire(limit int) {
 		b.set(row.Key, nil)
 	}
 	for i, a := range alarms {
-		if len(cancelled) == 0 || !cancelled[a.cancelKey()] {
+		if (len(cancelled) == 0 || !cancelled[a.cancelKey()]) && !b.orphaned(a, keys[i]) {
 			b.set(keys[i], nil)
 		}
 	}
@@ -116,12 +116,10 @@ func (b *Batch) takeAlarms(limit int) (alarms []alarm, keys []string) {
 	return alarms, keys
 }
 
-// dropTails returns the range of keys of the tails that have come due.
-func (b *Batch) dropTails() (from, to string) {
-	if b.now() < b.head.tailsFrom+tailsEvery || !b.head.hasTails() {
-		return "", ""
+// dropTails drops those that have come due, unless the batch drops something else.
+func (b *Batch) dropTails() {
+	if b.dropTo == "" && b.now() >= b.head.tailsFrom+tailsEvery && b.head.hasTails() {
+		b.dropFrom, b.dropTo = numberedKey(tailTag, b.head.tailsFrom), numberedKey(tailTag, b.now())
+		b.head.tailsFrom = b.now()
 	}
-	from, to = numberedKey(tailTag, b.head.tailsFrom), numberedKey(tailTag, b.now())
-	b.head.tailsFrom = b.now()
-	return from, to
 }

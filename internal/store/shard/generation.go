@@ -19,7 +19,7 @@ type generation struct {
 	stopped bool
 	// revision replaces that of each record which an earlier generation wrote with a TrimAfter.
 	revision uint64
-	// shards is how many the store had when the generation began, or 0; see View.serves.
+	// shards is how many the store had at the last loss that v0.6.0 recorded, or 0.
 	shards int
 	losses recordedLosses
 }
@@ -129,13 +129,15 @@ func (b *Batch) Begin(next kv.Generation) (serves bool, _ error) {
 	case b.Stopped() && !next.Resume, b.Settings().Predates(next.Map):
 		return false, nil
 	}
-	b.enter(next.Number, len(next.Map.Shards))
+	b.enter(next.Number, next.Map)
 	return true, nil
 }
 
-func (b *Batch) enter(number uint64, shards int) {
+func (b *Batch) enter(number uint64, shards *kv.Map) {
 	b.counted = uncounted // The clock that paces the revisions may have gone back with the rows.
-	b.generation = generation{number: number, lineage: b.reading.Lineage, revision: b.nextID(), shards: shards}
+	b.generation = generation{number: number, lineage: b.reading.Lineage, revision: b.nextID()}
+	b.settings.barred = b.settings.owned.without(shards.Spans(b.settings.index)...)
+	b.settings.out = outgoing{granted: b.settings.out.granted}
 	b.head.format = kv.RowFormat
 	b.settings.floor = max(b.settings.floor, number)
 	b.saveGeneration()
@@ -154,8 +156,15 @@ func (b *Batch) keepOrigin() {
 // slots again that it had granted, and their new shard would ignore whatever was written to them here.
 // So no shard serves slots that were due to leave when the generation began. They wait until they have moved.
 func (v *View) serves(slot int) bool {
-	shards := v.generation.shards
-	return v.settings.owns(slot) && (shards == 0 || kv.Unlisted(shards).Owner(slot) == v.settings.index)
+	return v.settings.owns(slot) && v.settings.barred.find(slot) < 0
+}
+
+// barAfterRecordedLoss bars the slots that were due to leave when v0.6.0 recorded a loss.
+func (v *View) barAfterRecordedLoss() {
+	s, shards := &v.settings, v.generation.shards
+	if shards > s.shards.Layout() || shards == s.shards.Layout() && s.giving {
+		s.barred = s.owned.without(kv.Unlisted(shards).Spans(s.index)...)
+	}
 }
 
 // generationSpread is odd and has no pattern, so multiples of it lie far apart.

@@ -113,18 +113,15 @@ func TestAStepOfAMoveEndsWithItsGeneration(t *testing.T) {
 	f := newFleet(t)
 	f.begin()
 	giver, taker := f.shards[0], f.shards[1]
-	var grant kv.Load
-	giver.run(func(b *Batch) { grant = b.Release(16) })
-	offer := func() (status kv.Status) {
-		taker.run(func(b *Batch) { status = must.Have(b.Load(grant, time.Time{}))(t) })
-		return status
-	}
+	var move kv.Move
+	giver.run(func(b *Batch) { move = b.BeginMove() })
+	offer := func() kv.Status { return taker.take(Opening(move)).Status }
 	taker.resume(5, f.m)
 	giver.resume(6, f.m)
-	if NewView(giver, nil).StillLeaving(grant.Grant, grant.Generation) || offer() != kv.Elsewhere {
+	if NewView(giver, nil).Move() == move || offer() != kv.Elsewhere {
 		t.Error("the step goes on")
 	}
-	giver.run(func(b *Batch) { grant = b.Release(16) })
+	giver.run(func(b *Batch) { move = b.BeginMove() })
 	if offer() != kv.OK || NewView(taker, nil).Settings().Generation != 6 {
 		t.Error("the new shard has not followed its giver into the generation")
 	}

@@ -5,8 +5,11 @@
 //
 // The rows, by the first byte of their keys:
 //
+//	a giver              how far the latest move from that shard has come
 //	c                    settings: map, floor and owned slots
 //	h                    head: format, revision counter, time, instant, progress of expiry
+//	d id                 the key of a record that changed while it was being moved
+//	h                    head: format, revision counter, time, progress of expiry
 //	l                    generation: its number, and whether the shard has stopped
 //	m                    the managers' seal
 //	n                    the mark of the latest restore
@@ -40,6 +43,8 @@ const originalFormat = 1
 const generationFormat = 3
 
 const (
+	incomingTag   = "a"
+	changeTag     = "d"
 	settingsKey   = "c"
 	headKey       = "h"
 	generationKey = "l"
@@ -71,6 +76,15 @@ func splitKey(key string) (kv.Key, error) {
 	}
 	end := 2 + int(key[1])
 	return kv.Key{Space: key[2:end], Name: key[end+3:]}, nil
+}
+
+// slotOf returns the slot of a record's row, and -1 for any other.
+func slotOf(key string) int {
+	if len(key) < 2 || key[:1] != recordTag || len(key) < int(key[1])+5 {
+		return -1
+	}
+	slot := key[2+int(key[1]):]
+	return int(slot[1])<<8 | int(slot[2])
 }
 
 // numberedKey returns a key that sorts by its numbers.

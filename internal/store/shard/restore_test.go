@@ -81,19 +81,6 @@ func TestARepeatedRestoreLeavesNoAlarmOfTheFirst(t *testing.T) {
 	}
 }
 
-func TestAStepThatHasBegunEndsOnAFullDisk(t *testing.T) {
-	two := &kv.Map{Epoch: 3, Shards: [][]string{{"a"}, {"b"}}, Moving: true}
-	tb := newTable(t, two)
-	tb.full = true
-	for want, load := range map[kv.Status]kv.Load{kv.Full: {}, kv.OK: {Grant: two.Spans(1)[0]}} {
-		tb.run(func(b *Batch) {
-			if status, err := b.Load(load, time.Now()); status != want || err != nil {
-				t.Errorf("%+v gave %v, %v", load, status, err)
-			}
-		})
-	}
-}
-
 func TestARestoreTakesOverFromOneThatGoesOnLoading(t *testing.T) {
 	tb := newTable(t, oneShard)
 	tb.beginRestore(1)

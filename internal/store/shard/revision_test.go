@@ -71,7 +71,8 @@ func TestAGrantThatIsRepeatedRepeatsNoRevision(t *testing.T) {
 		tb.reading.Clock = 2 + clock
 		tb.pass(time.Millisecond)
 		tb.run(func(b *Batch) {
-			_, err := b.Load(kv.Load{Grant: two.Spans(1)[0], Revision: 1 << 55}, time.Time{})
+			tb.check(b.Configure(kv.Settings{Format: kv.RowFormat}))
+			_, err := b.Take(kv.Transfer{Move: kv.Move{Layout: 2, Span: two.Spans(1)[0], ID: 1}, Grant: true, Revision: 1 << 55})
 			tb.check(err)
 		})
 		revision := tb.swap(kv.Request{Ticket: kv.Ticket{Client: 1}, Write: kv.Write{Key: key}}).Revision

@@ -36,7 +36,7 @@ func (f *fleet) begin() {
 
 func (f *fleet) announce() {
 	for i, tb := range f.shards {
-		tb.configure(kv.Settings{Map: f.m, Index: i})
+		tb.configure(kv.Settings{Map: f.m, Index: i, Format: kv.RowFormat})
 	}
 }
 
@@ -46,9 +46,9 @@ func (f *fleet) step(giver int) bool {
 	if !v.Giving() {
 		return false
 	}
-	m := mover{from: f.shards[giver], to: f.shards[len(v.Settings().Map.Shards)-1]}
-	for range 6 {
-		m.advance(kv.Slots / 16)
+	// A stage of these tests is a sixteenth of the slots.
+	for range kv.Slots / 16 / moveWidth {
+		(&mover{from: f.shards[giver], shards: f.shards}).finishOne()
 	}
 	return true
 }

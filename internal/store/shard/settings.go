@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/placewell/placewell/internal/base/field"
 	"github.com/placewell/placewell/internal/store/kv"
@@ -17,17 +18,33 @@ type settings struct {
 	shards *kv.Map // nil until the shard is installed
 	index  int
 	owned  spans
+	// barred are those of owned that were due to leave when the generation began; see View.serves.
+	barred spans
 	// leaving has been given up, and its records may not have reached their new
 	// shard yet. They do not change.
 	leaving kv.Span
 	settled bool // owned is just what shards says, and nothing is leaving
 	held    bool // a restore is under way, and nothing is owned
+	giving  bool // follows from the rest
+	out     outgoing
+	// The rows of the slots dropped had no alarm with an id above droppedBefore.
+	dropped       spans
+	droppedBefore uint64
+}
+
+// moving returns the span that the shard is giving up.
+func (s *settings) moving() kv.Span { return cmp.Or(s.out.copying, s.leaving, s.out.granted) }
+
+// surplus returns the slots that the shard owns, and its map gives to others.
+func (s *settings) surplus() spans { return s.owned.without(s.shards.Spans(s.index)...) }
+
+func (s *settings) mustGive() bool {
+	return s.shards != nil && !s.held && !s.settled && (s.moving() != kv.Span{} || len(s.surplus()) > 0)
 }
 
 func (s *settings) owns(slot int) bool { return s.owned.find(slot) >= 0 }
 
-// awaits reports whether slot is on its way to this shard. That ends for good
-// when the shard owns it, since a slot never comes back.
+// awaits reports whether slot is on its way to this shard.
 func (s *settings) awaits(slot int) bool {
 	return s.shards != nil && s.shards.Owner(slot) == s.index && !s.owns(slot)
 }
@@ -41,9 +58,15 @@ func (s *settings) awaited(span kv.Span) spans {
 }
 
 func (s *settings) append(buf []byte) []byte {
-	buf = field.AppendUints(buf, s.floor, uint64(s.index), field.Flags(s.settled, s.held), uint64(len(s.owned)))
-	for _, span := range append(spans{s.leaving}, s.owned...) {
-		buf = field.AppendUints(buf, uint64(span.From), uint64(span.To))
+	// Only rows of generationFormat have these parts.
+	more := len(s.barred) > 0 || s.out != outgoing{} || s.droppedBefore != 0
+	buf = field.AppendUints(buf, s.floor, uint64(s.index), field.Flags(s.settled, s.held, more), uint64(len(s.owned)))
+	buf = appendSpans(appendSpans(buf, s.leaving), s.owned...)
+	if more {
+		buf = field.AppendUints(buf, s.out.id, s.out.released, uint64(s.out.pause), s.droppedBefore)
+		buf = appendSpans(buf, s.out.copying, s.out.granted)
+		buf = appendSpans(field.AppendUints(buf, uint64(len(s.barred))), s.barred...)
+		buf = appendSpans(field.AppendUints(buf, uint64(len(s.dropped))), s.dropped...)
 	}
 	if s.shards != nil {
 		buf = s.shards.Append(buf)
@@ -77,22 +100,29 @@ func (s *settings) parse(b []byte) (err error) {
 		return nil
 	}
 	in := field.Read(b)
-	span := func() kv.Span { return kv.Span{From: in.Int(kv.Slots), To: in.Int(kv.Slots)} }
+	var more bool
 	s.floor, s.index = in.Uint(), in.Int(kv.MaxShards)
-	in.Flags(&s.settled, &s.held)
-	s.owned, s.leaving = make(spans, in.Int(kv.Slots)), span()
-	for i := range s.owned {
-		s.owned[i] = span()
+	in.Flags(&s.settled, &s.held, &more)
+	owned := in.Int(kv.Slots)
+	s.leaving, s.owned = readSpan(&in), readSpans(&in, owned)
+	if more {
+		s.out.id, s.out.released, s.out.pause, s.droppedBefore = in.Uint(), in.Uint(), time.Duration(in.Uint()), in.Uint()
+		s.out.copying, s.out.granted = readSpan(&in), readSpan(&in)
+		s.barred = readSpans(&in, in.Int(kv.Slots))
+		s.dropped = readSpans(&in, in.Int(kv.Slots))
 	}
 	if in.More() {
 		s.shards, err = kv.ReadMap(&in)
 	}
+	s.giving = err == nil && s.mustGive()
 	return cmp.Or(in.End(), err)
 }
 
 func (b *Batch) saveSettings() {
 	s := &b.settings
-	s.settled = s.shards != nil && s.leaving == kv.Span{} && slices.Equal(s.owned, s.shards.Spans(s.index))
+	s.barred = s.barred.without(everySlot.without(s.owned...)...)
+	s.settled = s.shards != nil && s.moving() == kv.Span{} && slices.Equal(s.owned, s.shards.Spans(s.index))
+	s.giving = s.mustGive()
 	b.set(settingsKey, s.append(nil))
 }
 
@@ -114,9 +144,9 @@ func (b *Batch) Configure(want kv.Settings) error {
 			return err
 		}
 		switch n := len(want.Map.Shards); {
-		case want.Index < 0 || want.Index >= n:
+		case want.Index < 0 || want.Index >= n || want.Map.Removed(want.Index):
 			return fmt.Errorf("%w: it has no shard %d", kv.ErrBadMap, want.Index+1)
-		case s.shards == nil && (!want.Map.Moving || want.Index != n-1):
+		case s.shards == nil && !want.Map.Adding(want.Index):
 			return fmt.Errorf("%w: shard %d is empty, though it is not new", kv.ErrBadMap, want.Index+1)
 		case s.shards == nil:
 			s.shards, s.index = want.Map, want.Index
@@ -131,10 +161,18 @@ func (b *Batch) Configure(want kv.Settings) error {
 		case n < len(s.shards.Shards):
 			return fmt.Errorf("%w: shard %d has a map of %d shards that it cannot leave for one of %d",
 				kv.ErrBadMap, s.index+1, len(s.shards.Shards), n)
+		case want.Map.Layout() < s.shards.Layout():
+			return fmt.Errorf("%w: shard %d knows of a later move", kv.ErrBadMap, s.index+1)
 		case b.Settings().Predates(want.Map):
 			b.stop()
-			return fmt.Errorf("%w: the rows of shard %d are from before the last was added", kv.ErrBadMap, s.index+1)
+			return fmt.Errorf("%w: the rows of shard %d are from before the last move", kv.ErrBadMap, s.index+1)
 		default:
+			if want.Map.Listed() && !s.shards.Listed() {
+				// Slots can now come back that the shard gave up under an earlier release.
+				for _, span := range spans(kv.Unlisted(s.index + 1).Spans(s.index)).without(s.owned...) {
+					b.noteDropped(span)
+				}
+			}
 			s.shards = want.Map
 		}
 	}
@@ -146,37 +184,3 @@ func (b *Batch) Configure(want kv.Settings) error {
 	b.saveSettings()
 	return nil
 }
-
-// spans is a set of slots, as spans in order that do not touch.
-type spans []kv.Span
-
-// find returns the index of the span with slot, or -1.
-func (set spans) find(slot int) int {
-	at, found := slices.BinarySearchFunc(set, slot, func(s kv.Span, slot int) int { return cmp.Compare(s.From, slot) })
-	if !found {
-		at--
-	}
-	if at < 0 || !set[at].Has(slot) {
-		return -1
-	}
-	return at
-}
-
-// without returns the set less some slots.
-func (set spans) without(gone ...kv.Span) spans {
-	for _, g := range gone {
-		var rest spans
-		for _, s := range set {
-			rest = append(rest, kv.Span{From: s.From, To: min(s.To, g.From)}, kv.Span{From: max(s.From, g.To), To: s.To})
-		}
-		set = slices.DeleteFunc(rest, func(s kv.Span) bool { return s.From >= s.To })
-	}
-	return set
-}
-
-// with returns the set and some more slots.
-func (set spans) with(more kv.Span) spans {
-	return everySlot.without(everySlot.without(set...).without(more)...)
-}
-
-var everySlot = spans{{From: 0, To: kv.Slots}}

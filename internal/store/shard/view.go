@@ -48,6 +48,7 @@ func NewView(reader engine.Reader, requests []*kv.Request) *View {
 	v.settings, err = readSettings(v.rows[settingsKey])
 	v.check(settingsKey, err)
 	v.check(generationKey, v.generation.parse(v.rows[generationKey]))
+	v.barAfterRecordedLoss()
 	// A shard that is set up has these rows, unless an operator is in the middle of loading them.
 	if v.settings.shards != nil && (v.rows[headKey] == nil || v.head.format >= generationFormat && v.rows[generationKey] == nil) {
 		v.generation.stopped = true
@@ -97,9 +98,13 @@ func (v *View) row(key string) []byte {
 }
 
 // scan does not show the changes of the transaction that it is part of.
-func (v *View) scan(from, to string, rows int) (found []engine.Row) {
+func (v *View) scan(from, to string, rows int) []engine.Row {
+	return v.scanUpTo(from, to, rows, pageBytes)
+}
+
+func (v *View) scanUpTo(from, to string, rows, bytes int) (found []engine.Row) {
 	if v.err == nil {
-		found, v.err = v.reader.Range(from, to, rows, pageBytes)
+		found, v.err = v.reader.Range(from, to, rows, bytes)
 	}
 	return found
 }
@@ -163,12 +168,8 @@ func (v *View) List(l kv.Listing) kv.Answer {
 	if !v.serves(l.Slot) {
 		return v.elsewhere(l.Epoch)
 	}
-	end := v.settings.owned[v.settings.owned.find(l.Slot)].To
-	if v.generation.shards != 0 {
-		kept := spans(kv.Unlisted(v.generation.shards).Spans(v.settings.index))
-		end = min(end, kept[kept.find(l.Slot)].To)
-	}
-	page := v.Page(l, end)
+	served := v.settings.owned.without(v.settings.barred...)
+	page := v.Page(l, served[served.find(l.Slot)].To)
 	return kv.Answer{Record: kv.Record{Value: page.Append(nil)}}
 }
 

@@ -1,0 +1,50 @@
+package kv
+
+import (
+	"context"
+
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+// OpTransfer carries rows from one shard to another. It is harmless to repeat.
+var OpTransfer = rpc.Op[Transfer, Progress](60)
+
+// A Move takes some slots from one shard, the giver, to another, the taker.
+type Move struct {
+	Giver, Layout int
+	Span          Span
+	// Generation and ID order a giver's moves. A taker refuses one once it has met a later.
+	Generation, ID uint64
+}
+
+// A Transfer is one page of a move.
+type Transfer struct {
+	Move Move
+	// The taker applies Rows only if its cursor is From, and then sets that to To. A move's first
+	// transfer has neither a From nor rows, and has the taker drop whatever it holds in the slots.
+	From, To []byte
+	Rows     []byte
+	// Time is the giver's, in milliseconds, when it read the rows.
+	Time uint64
+	// Released is the giver's time when it stopped serving the slots, or 0.
+	Released uint64
+	// Grant says that no page follows. The taker must not fall below the giver's Revision and Floor.
+	Grant           bool
+	Revision, Floor uint64
+}
+
+// Progress is a taker's account of a move.
+type Progress struct {
+	// Status is Elsewhere if the move is not, or not yet, one for this shard.
+	Status Status
+	Cursor []byte
+	// Taken means that this very transfer was applied, and Granted that the taker owns the slots.
+	Taken, Granted bool
+	// Aged is a time of the giver's. Each expiring record that the taker has is at least as old as it was then.
+	Aged uint64
+}
+
+// Transfer sends a page to the given shard of the client's map.
+func (c *Client) Transfer(ctx context.Context, shard int, page Transfer) (Progress, error) {
+	return callShard(ctx, c, shard, OpTransfer, page)
+}

@@ -1,0 +1,61 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/release"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// Load takes records from a backup, with their revisions
+// and ages. Today is the wall clock's time.
+func (b *Batch) Load(load kv.Load, today time.Time) (kv.Status, error) {
+	if !load.Restore {
+		return 0, fmt.Errorf("slots move only between servers of %s, so the move waits for the upgrade", release.Current)
+	}
+	// The pages of a restore that keeps a mark come only through Restore.
+	if b.restoreMark().Attempt != 0 {
+		return kv.Elsewhere, nil
+	}
+	return b.load(load, today)
+}
+
+func (b *Batch) load(load kv.Load, today time.Time) (kv.Status, error) {
+	var page kv.Page
+	if len(load.Page) > 0 {
+		if err := page.Parse(load.Page); err != nil {
+			return 0, err
+		}
+	}
+	s := &b.settings
+	switch {
+	case len(load.Page) > 2*kv.MaxValue:
+		return 0, fmt.Errorf("cannot load %d bytes", len(load.Page))
+	case !s.held:
+		return kv.Elsewhere, nil
+	case b.full:
+		return kv.Full, nil
+	}
+	// The old store gave out revisions after the backup too, but fewer than one a microsecond.
+	b.head.revision = max(b.head.revision, uint64(today.UnixMicro()))
+	keys := make([]string, len(page.Entries))
+	for i, e := range page.Entries {
+		keys[i] = recordKey(kv.Key{Space: page.Next.From.Space, Name: e.Name})
+	}
+	b.fetch(slices.Clone(keys))
+	for i, e := range page.Entries {
+		if !s.awaits(page.Key(e).Slot()) {
+			return kv.Elsewhere, nil
+		}
+		b.head.revision = max(b.head.revision, e.Revision)
+		if e.Expiry.DeleteAfter > 0 {
+			// A record with a lifetime is a claim. What its holder has done since
+			// the backup is lost, so the holder must see that it was interrupted.
+			e.Revision = b.nextID()
+		}
+		b.put(keys[i], b.stored(keys[i]), e.Record, e.Expiry)
+	}
+	return kv.OK, nil
+}
