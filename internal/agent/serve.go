@@ -13,6 +13,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/travel"
 	"github.com/placewell/placewell/internal/agent/txn"
 	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/transport/relay"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -25,7 +26,7 @@ func (a *Agent) Serve(ctx context.Context, op uint16, request, reply []byte) ([]
 		return a.serveCall(ctx, request, reply)
 	case relay.Op:
 		rpc.KeepDeadline(ctx, 0)
-		return relay.Serve(ctx, request, reply, a.serveHTTP)
+		return ledger.Serve(ctx, a.config.Store, request, reply, a.serveHTTP)
 	}
 	return nil, outcome.Refused("a process has no operation %d", op)
 }

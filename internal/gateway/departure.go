@@ -83,6 +83,9 @@ func (c *client) Opened(call *rpc.Stream) {
 	if c.departure.left.Load() {
 		call.Interrupt()
 	}
+	if c.overlap.lost.Load() {
+		call.Close()
+	}
 }
 
 // whileWanted returns a context that ends only if the client is known to take no answer.

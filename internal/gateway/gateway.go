@@ -79,16 +79,18 @@ type Gateway struct {
 	stateOf   func(*net.TCPConn) (_ socketState, open bool)
 	readCores func() cores.Ticks
 	ledger    *ledger.Ledger
-	requests  atomic.Int64 // in the gateway
-	bodyBytes atomic.Int64 // that they hold
-	waiting   atomic.Int64 // of them, for their turn
-	openEnded atomic.Int64 // event streams and upgrades among the requests
-	leaving   atomic.Bool
-	cutOff    atomic.Bool
-	lastLog   atomic.Int64
-	egress    egress
-	origins   originGrants
-	unrouted  [len(outcomeNames)]atomic.Uint64
+
+	overlapCredit overlapCredit
+	requests      atomic.Int64 // in the gateway
+	bodyBytes     atomic.Int64 // that they hold
+	waiting       atomic.Int64 // of them, for their turn
+	openEnded     atomic.Int64 // event streams and upgrades among the requests
+	leaving       atomic.Bool
+	cutOff        atomic.Bool
+	lastLog       atomic.Int64
+	egress        egress
+	origins       originGrants
+	unrouted      [len(outcomeNames)]atomic.Uint64
 
 	// These hold the requests that are running, without and with a key, until they turn out to be slow.
 	plain, keyed lifetime.SlowList

@@ -73,13 +73,20 @@ func (q *request) serveKeyed() {
 		q.replay(found)
 		return
 	}
-	q.attempt = found.attempt
-	err = q.forward(began.Add(claiming))
+	if q.overlap.forwarded {
+		// The process has counted its wait for the claim among the request's queues.
+		err, claiming = q.overlap.err, min(q.reply.Overlapped.Waited, q.reply.Queued)
+		q.reply.Queued -= claiming
+		q.queued -= claiming
+	} else {
+		q.attempt = found.attempt
+		err = q.forward(began.Add(claiming))
+	}
 	began = q.now()
 	if errors.Is(err, outcome.ErrRefused) {
 		book.Release(found.attempt)
 		book.Release(found.reservation)
-	} else {
+	} else if err != nil || !q.awaitPosted(began) {
 		if cmp.Or(q.status, q.reply.Status) == http.StatusNotModified {
 			id.withValidators = true
 			found.attempt.Require(id.fingerprint())

@@ -49,7 +49,7 @@ func (id *identity) followChain(ctx context.Context, key kv.Key, mayClaim bool, 
 		case mayClaim && id.match.entry != nil && id.match.entry.Atomic:
 			h.attempt, h.verdict, err = book.Begin(ctx, key, fingerprint)
 		case mayClaim:
-			h.attempt, h.verdict, err = book.Claim(ctx, key, fingerprint, timeout)
+			h.attempt, h.verdict, err = id.claim(ctx, key, fingerprint, timeout)
 		default:
 			h.verdict, err = book.Look(ctx, key, fingerprint)
 		}

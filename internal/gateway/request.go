@@ -62,6 +62,8 @@ type request struct {
 	sent  time.Time  // to the last process that was tried
 	reply relay.Reply
 
+	overlap overlap
+
 	queued  time.Duration
 	awaited time.Duration // for a replica that was on its way
 	// inLedger is the time of its claim and answer, and inHandler is known only if it was sampled.
@@ -82,6 +84,7 @@ type request struct {
 	continued     bool // the client has been sent 100 Continue
 	turnedAway    bool // its turn never came
 	narrow        bool // its stream is
+	called        bool // call has been used
 	hopped        bool
 	measured      bool // queued is known
 	openEnded     bool // it is an event stream or an upgrade
@@ -92,6 +95,7 @@ type reusedMemory struct {
 	sendFunc func(rpc.Coalescing, bool) error // the send method
 	// encoded is the request as its process gets it, and replyRoom is for the reply.
 	encoded, replyRoom []byte
+	claimRoom          []byte
 	// head is the header of the handler's response, with the gateway's own. It has its values in headValues.
 	head       header.List
 	headValues []string

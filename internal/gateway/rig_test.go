@@ -23,6 +23,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/gateway/express"
+	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/memory"
@@ -46,6 +47,8 @@ type rig struct {
 	changes atomic.Int32
 	// refusals is how many more requests the processes refuse. A process is tried twice.
 	refusals atomic.Int32
+	// processStore is nil unless claims overlap their requests.
+	processStore kv.Store
 }
 
 // flakyStore lets a test step into each Swap.
@@ -119,7 +122,7 @@ func (r *rig) add(number control.Version, handler http.HandlerFunc) {
 	server := new(rpc.Server)
 	server.Handle(route.Service, nil, func(context.Context, rpc.Peer) rpc.Handler {
 		return func(ctx context.Context, _ uint16, request, reply []byte) ([]byte, error) {
-			return relay.Serve(ctx, request, reply, run)
+			return ledger.Serve(ctx, r.processStore, request, reply, run)
 		}
 	})
 	near, far := net.Pipe()

@@ -165,14 +165,18 @@ func (q *request) forward(began time.Time) error {
 	if e.Atomic {
 		relayed.Atomic, relayed.Transaction = true, q.attempt.AppendTransaction(make([]byte, 0, 64))
 	}
-	relayed.Header, relayed.Local = q.header, q.local
+	relayed.Header, relayed.Local, relayed.Claim = q.header, q.local, q.overlap.claim
 	q.encoded = relayed.Append(buffer.Grow(q.encoded, len(relayed.Body)+512))
 	if q.replyRoom == nil {
 		q.replyRoom = make([]byte, 0, usualReply)
 	}
 	target := e.target(q.r)
 	target.Awaited = &q.awaited
-	err := q.version.router.Do(&q.life, target, q.sendFunc)
+	patience := context.Context(&q.life)
+	if q.overlap.claim != nil {
+		patience = withoutWaiting
+	}
+	err := q.version.router.Do(patience, target, q.sendFunc)
 	began = began.Add(q.awaited)
 	q.encoded = buffer.Reuse(q.encoded)
 	switch {
@@ -186,13 +190,21 @@ func (q *request) forward(began time.Time) error {
 	return err
 }
 
-func (q *request) send(conn rpc.Coalescing, sameMachine bool) (err error) {
+func (q *request) send(conn rpc.Coalescing, sameMachine bool) error {
+	q.hopped = !sameMachine
+	if q.overlap.claim != nil {
+		return q.sendEarly(conn)
+	}
+	return q.relayTo(conn)
+}
+
+func (q *request) relayTo(conn rpc.Coalescing) (err error) {
 	call := &q.call
-	if !q.sent.IsZero() {
+	if q.called {
 		call = new(relay.Call)
 	}
-	q.hopped, q.narrow, q.sent = !sameMachine, q.crowded(), q.now()
-	call.Request, call.Room, call.Narrow = q.encoded, q.replyRoom, q.narrow
+	q.called, q.narrow, q.sent = true, q.crowded(), q.now()
+	call.Request, call.Room, call.Narrow, call.Overlapped = q.encoded, q.replyRoom, q.narrow, q.overlap.claim != nil
 	call.Decides = q.match.entry.Atomic && q.attempt != nil
 	q.reply, err = call.Forward(&q.life, conn, (*client)(q))
 	q.noteTimed()

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	releases "github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/gateway/overload"
 	"github.com/placewell/placewell/internal/route"
@@ -23,6 +24,8 @@ type version struct {
 	mux      *routeTable
 	entries  []*entry
 	traced   bool
+	// overlaps is set if its processes wait for a claim that is under way.
+	overlaps bool
 	// tellsCauses is as in control.Program.
 	tellsCauses bool
 	headers     headerRoles
@@ -63,7 +66,7 @@ func (g *Gateway) AddVersion(release *control.Release, router Router) error {
 	v := &version{
 		number: release.Version, router: router, mux: new(routeTable), traced: program.Traced, tellsCauses: program.TellCauses,
 		inHeader: []string{strconv.FormatUint(release.Version, 10)},
-		headers:  rolesOf(program), unrouted: map[string]*account{},
+		headers:  rolesOf(program), unrouted: map[string]*account{}, overlaps: program.Release >= releases.Current,
 	}
 	for _, r := range program.Routes {
 		if err := v.addRoute(r); err != nil {

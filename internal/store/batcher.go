@@ -52,6 +52,9 @@ type job struct {
 	// reads is set for a read, which goes through a batch of writes if it has met a lock.
 	reads     bool
 	blockedAt time.Time
+	// postedTo is nil unless the write was posted.
+	postedTo *relay
+	posting  kv.Posting
 	// whileStopped lets its change be made in a shard that has stopped.
 	whileStopped bool
 	// ended, if set, is called first. Then done, if set, is closed; otherwise
@@ -78,6 +81,9 @@ func endAll(jobs []*job, err error) {
 			continue
 		}
 		j.stamp()
+		if j.postedTo != nil {
+			j.postedTo.endPosted(j)
+		}
 		reply = j.answer.Append(reply[:0])
 		if j.relayed {
 			replies.Defer(j.call, reply)

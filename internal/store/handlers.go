@@ -57,7 +57,7 @@ func (s *server) register(server *rpc.Server) {
 // operate takes a call that reads or writes one record, for a batch to answer.
 func (s *server) operate(call rpc.Taken) bool {
 	op := call.Op() &^ kv.FromFollower
-	if op != kv.OpGet && op != kv.OpSwap && op != kv.OpSwapRelayed {
+	if op != kv.OpGet && op != kv.OpSwap && op != kv.OpSwapRelayed && op != kv.OpPost {
 		return false
 	}
 	if op != call.Op() {
@@ -66,7 +66,11 @@ func (s *server) operate(call rpc.Taken) bool {
 	j := spareJobs.Get().(*job)
 	j.ctx, j.call, j.relay = call.Context(), call, op == kv.OpSwapRelayed
 	j.seen = &s.seen
-	switch err := j.request.Parse(call.Request()); {
+	request := call.Request()
+	if op == kv.OpPost {
+		request, j.relay, j.postedTo = j.posting.Parse(request), true, s.relay
+	}
+	switch err := j.request.Parse(request); {
 	case err != nil:
 		j.end(refusal(err))
 	case op == kv.OpGet:

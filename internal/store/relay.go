@@ -34,7 +34,7 @@ func commit(txn engine.Txn, changes engine.Changes, jobs []*job, done func(relay
 			if receipts == nil {
 				receipts = make([]byte, 0, 24*(len(jobs)-i))
 			}
-			receipts = kv.Receipt{Client: j.request.Client, Sequence: j.request.Sequence, Revision: j.answer.Revision, Instant: j.stamp()}.Append(receipts)
+			receipts = j.receipt().Append(receipts)
 		}
 	}
 	relaying.CommitAndRelay(changes, receipts, done)

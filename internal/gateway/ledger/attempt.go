@@ -27,6 +27,8 @@ type Attempt struct {
 	// txn is zero unless the route is Atomic. SawClaim is set once revision is that of its own claim.
 	txn      kv.Txn
 	sawClaim bool
+	// leader is where its writes are posted.
+	leader kv.Leader
 	// verdict ends a claim; reached says whether any other goal was.
 	verdict Verdict
 	reached bool
@@ -82,9 +84,9 @@ func (a *Attempt) observe(r kv.Record, won bool, err error) (decided bool) {
 		a.revision, a.placed, a.reached = r.Revision, true, true
 		a.verdict = Verdict{Standing: Claimed}
 		return true
-	case own && found.state == running && a.goal.state == released:
-		// Only a release may not know its claim's revision. For an answer, another
-		// revision means that the store has lost writes, perhaps the request's.
+	case own && found.state == running && (a.goal.state == released || a.goal.unknown && a.revision == 0):
+		// Only a release, or the end of a lost process's request, may not know its claim's revision.
+		// For an answer, another revision means that the store has lost writes, perhaps the request's.
 		a.revision = r.Revision
 		return false
 	case a.goal.state == settled, a.goal.state == released:

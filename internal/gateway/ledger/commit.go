@@ -16,7 +16,7 @@ func (l *Ledger) Begin(ctx context.Context, key kv.Key, fingerprint Fingerprint)
 	id := rand.Uint64() | 1
 	a := newAttempt(key, fingerprint, id, kv.MaxTxnTime, l.retention)
 	a.txn, a.goal.answer = kv.NewTxn(key.Slot(), id), abortedAnswer
-	return l.claim(ctx, a)
+	return l.ClaimFor(ctx, a)
 }
 
 // Commit is Settle for an attempt from Begin. It stores the answer in the write that decides the

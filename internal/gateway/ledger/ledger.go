@@ -56,6 +56,7 @@ func (r Retention) withDefaults() Retention {
 // Ledger is one gateway's access to the ledger.
 type Ledger struct {
 	store     kv.Store
+	poster    kv.Poster // store, or nil if that cannot post
 	retention Retention
 	life      lifetime.Context // ends with Close
 	slow      lifetime.SlowList
@@ -67,7 +68,8 @@ type Ledger struct {
 
 // New returns a ledger that is kept in store.
 func New(store kv.Store, keep Retention) *Ledger {
-	return &Ledger{store: store, retention: keep.withDefaults(), slow: lifetime.SlowList{Delay: slowWrite}}
+	poster, _ := store.(kv.Poster)
+	return &Ledger{store: store, poster: poster, retention: keep.withDefaults(), slow: lifetime.SlowList{Delay: slowWrite}}
 }
 
 // Close gives up the writes that are still being tried.
@@ -104,10 +106,16 @@ func (l *Ledger) ScopeOf(ctx context.Context, key, header string) (Scope, error)
 // standing is Claimed, the caller must end the attempt with Settle or Release.
 // Every error is a refusal.
 func (l *Ledger) Claim(ctx context.Context, key kv.Key, fingerprint Fingerprint, timeout time.Duration) (*Attempt, Verdict, error) {
-	return l.claim(ctx, newAttempt(key, fingerprint, rand.Uint64(), timeout+storeRetryTimeout, l.retention))
+	return l.ClaimFor(ctx, l.NewAttempt(key, fingerprint, timeout))
 }
 
-func (l *Ledger) claim(ctx context.Context, a *Attempt) (*Attempt, Verdict, error) {
+// NewAttempt is the first half of Claim, and writes nothing.
+func (l *Ledger) NewAttempt(key kv.Key, fingerprint Fingerprint, timeout time.Duration) *Attempt {
+	return newAttempt(key, fingerprint, rand.Uint64(), timeout+storeRetryTimeout, l.retention)
+}
+
+// ClaimFor is the second half of Claim.
+func (l *Ledger) ClaimFor(ctx context.Context, a *Attempt) (*Attempt, Verdict, error) {
 	err := l.writeUntilDecided(ctx, a, storeRetryTimeout)
 	if err == nil {
 		a.verdict, err = conclude(ctx, l.store, a.key, a.verdict, a.goal.fingerprint)

@@ -40,6 +40,7 @@ type Client struct {
 	cancel context.CancelFunc
 	// listings holds a value for each page that is being read.
 	listings chan struct{}
+	inbox    *Inbox
 
 	mu          sync.Mutex // held to replace routes
 	routes      atomic.Pointer[routes]
@@ -59,10 +60,19 @@ type routes struct {
 	given []atomic.Int32
 }
 
+// shardOf returns the shard to ask first about a slot.
+func (r *routes) shardOf(slot int) uint8 {
+	if giver := r.giver[slot]; slot >= int(r.given[giver].Load()) {
+		return giver
+	}
+	return r.owner[slot]
+}
+
 // NewClient returns a client with no map. No other client of the cluster may
 // ever have the same incarnation.
 func NewClient(dialer *rpc.Dialer, incarnation uint64) *Client {
 	c := &Client{incarnation: incarnation, dialer: dialer, listings: make(chan struct{}, maxListings)}
+	c.inbox = NewInbox(incarnation)
 	c.pool = rpc.NewPool(dialer, target(ServerOnly, c.receiveReceipts))
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.routes.Store(&routes{})
@@ -170,10 +180,7 @@ func (c *Client) atOwner(a *attempts, slot int, run func(l *link, epoch uint64) 
 		if len(r.links) == 0 {
 			return Answer{}, outcome.Refused("store: %w", errNoShards)
 		}
-		shard := r.giver[slot]
-		if slot < int(r.given[shard].Load()) {
-			shard = r.owner[slot]
-		}
+		shard := r.shardOf(slot)
 		l := r.links[shard]
 		answer, err := l.inPlace(a, r.Epoch, run)
 		switch {

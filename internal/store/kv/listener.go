@@ -63,15 +63,27 @@ func (l *listener) setServers(servers []string) {
 func (l *listener) expect(conn *rpc.Conn, sequence uint64) *rpc.Detour {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.subscriptions == nil {
-		l.start()
-	}
-	if s := l.subscriptions; len(s.open) < len(l.servers) || s.probing > 0 {
+	if !l.subscribed() {
 		return nil
 	}
 	call := conn.NewDetour()
 	l.waiting = append(l.waiting, expected{sequence: sequence, call: call})
 	return call
+}
+
+// ready reports whether receipts would reach the client.
+func (l *listener) ready() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.subscribed()
+}
+
+// subscribed is ready for a caller that holds mu. The first call starts the subscriptions.
+func (l *listener) subscribed() bool {
+	if l.subscriptions == nil {
+		l.start()
+	}
+	return len(l.subscriptions.open) >= len(l.servers) && l.subscriptions.probing == 0
 }
 
 // start is called with mu held.
@@ -120,6 +132,10 @@ func (l *listener) receive(r Receipt) {
 		return
 	}
 	l.client.Witness(r.Instant)
+	if r.Sequence&postedBit != 0 {
+		l.client.inbox.Deliver(r)
+		return
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if at := l.find(r.Sequence); at >= 0 {

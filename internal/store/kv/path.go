@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -44,6 +45,11 @@ type path struct {
 // Call is Conn.Call at the serving member.
 func (p *path) Call(ctx context.Context, op uint16, request, reply []byte) ([]byte, error) {
 	return p.conn.Call(ctx, op|p.via, request, reply)
+}
+
+// takesPosts reports whether the path leads straight to a leader that has OpPost.
+func (p *path) takesPosts() bool {
+	return p.via == 0 && p.description.Receipts && p.conn.Release() >= release.Current
 }
 
 // Forwarded returns op as a follower forwards it.

@@ -111,7 +111,10 @@ func TestAFolderImportsOnlyThoseBelowIt(t *testing.T) {
 // Decisions are handed the time and any random source, so that a seed replays a run.
 func TestDecisionsArePure(t *testing.T) {
 	// These files join a pure package to the world, and decide nothing.
-	edges := []string{"internal/gateway/ledger/ledger.go", "internal/gateway/ledger/commit.go", "internal/cluster/lease/op.go", "internal/manager/planner/simulate/generate"}
+	edges := []string{
+		"internal/gateway/ledger/ledger.go", "internal/gateway/ledger/process.go", "internal/gateway/ledger/commit.go",
+		"internal/cluster/lease/op.go", "internal/manager/planner/simulate/generate",
+	}
 	impure := regexp.MustCompile(`^(time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)|clock\.(Now|Before)|` +
 		`rand\.(Int|Uint|Float|N|Norm|Exp|Perm|Shuffle|Read|Text)(\d+)?(N|Float64)?)$`)
 	for _, s := range sources(t, "internal/cluster/schema", "internal/gateway/ledger", "internal/gateway/overload", "internal/cluster/lease",

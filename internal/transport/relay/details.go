@@ -15,6 +15,7 @@ type connDetails struct {
 	localAddr    string // a netip.AddrPort in binary, or empty
 	version      uint64
 	id, token    string
+	claim        string
 	streamsEarly bool
 	atomic       bool
 	transaction  string
@@ -31,7 +32,7 @@ func appendDetails(b []byte, request *Request) []byte {
 	if request.Local.IsValid() {
 		local, _ = request.Local.AppendBinary(make([]byte, 0, 32)) // never fails
 	}
-	details := field.AppendUints(make([]byte, 0, 160), field.Flags(r.Close, len(r.TransferEncoding) > 0, r.TLS != nil && r.TLS.DidResume))
+	details := field.AppendUints(make([]byte, 0, 256), field.Flags(r.Close, len(r.TransferEncoding) > 0, r.TLS != nil && r.TLS.DidResume))
 	details = field.AppendBytes(details, local)
 	if r.TLS != nil {
 		details = field.AppendUints(details, uint64(r.TLS.CipherSuite), uint64(r.TLS.CurveID))
@@ -45,6 +46,9 @@ func appendDetails(b []byte, request *Request) []byte {
 	details = field.AppendUints(field.AppendBytes(details, token), field.Flags(request.StreamsEarly, request.Atomic))
 	if request.Atomic {
 		details = field.AppendBytes(details, request.Transaction)
+	}
+	if request.Claim != nil {
+		details = field.AppendBytes(details, request.Claim)
 	}
 	return field.AppendBytes(b, details)
 }
@@ -66,6 +70,7 @@ func (h *received) decodeDetails(d decoder) {
 	if h.atomic {
 		h.transaction = d.text()
 	}
+	h.claim = d.text() // It is empty if nothing is left.
 }
 
 // RequestID returns the request's ID.

@@ -45,6 +45,8 @@ type Reply struct {
 	Decision []byte
 	// Queued is how long the request waited in queues; see rpc.Stream.Queued.
 	Queued time.Duration
+	// Overlapped is zero unless the call was.
+	Overlapped Overlapped
 }
 
 // Call is one attempt to have a process run a request.
@@ -55,6 +57,8 @@ type Call struct {
 	Narrow bool
 	// Decides says that the request has a Transaction.
 	Decides bool
+	// Overlapped says that the request has a Claim.
+	Overlapped bool
 
 	stream rpc.Stream
 }
@@ -80,6 +84,9 @@ func (c *Call) Forward(ctx context.Context, conn rpc.Coalescing, client Client) 
 	reply.Encoded, err = stream.Result()
 	if err == nil && c.Decides {
 		err = reply.cutDecision()
+	}
+	if err == nil && c.Overlapped {
+		reply.Encoded, err = reply.Overlapped.cutFrom(reply.Encoded)
 	}
 	if err == nil {
 		reply.Answer, err = DecodeAnswer(reply.Encoded)

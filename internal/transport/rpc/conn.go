@@ -206,16 +206,22 @@ func (c *Conn) register(k *call) (others bool, err error) {
 	if c.calls.size >= MaxCalls {
 		return false, fmt.Errorf("the limit of %d calls on one connection is reached", MaxCalls)
 	}
-	for c.lastID++; c.lastID == 0 || c.calls.get(c.lastID) != nil; {
-		c.lastID++
-	}
-	k.id = c.lastID
+	k.id = c.nextID()
 	if k.pipe != nil {
 		k.pipe.id = k.id
 	}
 	c.calls.add(k.id, k)
 	c.startWatch(k.sent)
 	return c.inFlight.Add(1) > 1, nil
+}
+
+// nextID returns an id that no call under way has. The caller holds mu.
+func (c *Conn) nextID() uint32 {
+	c.lastID++
+	for c.lastID == 0 || c.calls.get(c.lastID) != nil {
+		c.lastID++
+	}
+	return c.lastID
 }
 
 // settle ends a call. The caller holds mu.

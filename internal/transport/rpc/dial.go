@@ -127,6 +127,7 @@ func (d *Dialer) Connect(ctx context.Context, conn net.Conn, target Target) (*Co
 		lane.close()
 		return nil, outcome.Refused("connect to %s at %s: %w", target.Service, s.RemoteAddr(), err)
 	}
+	s.incarnation = target.Incarnation
 	lane.join(accepted, true)
 	return newConn(s, frames, target.Patience.or(d.Patience).or(defaultPatience), target.OnNotice), nil
 }

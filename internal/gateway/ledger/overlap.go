@@ -1,0 +1,58 @@
+package ledger
+
+import (
+	"encoding/binary"
+
+	"github.com/placewell/placewell/internal/base/field"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// An attempt's two writes can overlap its request's way to the process and back. The gateway posts
+// the claim, and the process runs nothing until it has the claim's receipt. The process posts the
+// answer, and the gateway tells the client nothing until it has the answer's receipt.
+//
+// Each posted write is the very one that Claim or Settle would make. So a gateway that misses a
+// receipt calls those with the same attempt, and they recognise a write that has landed already.
+
+// maxPosted is the size of the largest answer that a process posts.
+const maxPosted = 16 << 10
+
+// The receipts of an attempt's two writes have these tags.
+func (a *Attempt) claimTag() uint64  { return a.goal.attempt }
+func (a *Attempt) answerTag() uint64 { return ^a.goal.attempt }
+
+// PrepareOverlap appends what a process needs for AwaitClaim. It reports false if the store cannot take a posted claim now.
+func (l *Ledger) PrepareOverlap(a *Attempt, b []byte) (_ []byte, ready bool) {
+	if l.poster == nil {
+		return b, false
+	}
+	if a.leader, ready = l.poster.Leader(a.key); !ready {
+		return b, false
+	}
+	b = append(append(b, a.key.Name...), a.goal.fingerprint[:]...)
+	b = binary.LittleEndian.AppendUint64(b, a.goal.attempt)
+	return field.AppendUints(b, uint64(a.expiry.TrimAfter), uint64(a.expiry.DeleteAfter), uint64(a.leader), l.poster.Inbox().Name), true
+}
+
+// PostClaim posts the claim of a prepared attempt, with its receipt for a process. If the claim is sure to
+// fail, ifLost is told. Unless PostClaim reports that it has sent nothing, EndPostedClaim must follow.
+func (l *Ledger) PostClaim(a *Attempt, process uint64, ifLost kv.Recipient) (posted bool) {
+	inbox := l.poster.Inbox()
+	if !l.poster.Post(a.next(), a.leader, kv.Posting{Tag: a.claimTag(), IfApplied: process, IfNot: inbox.Name}) {
+		return false
+	}
+	inbox.Expect(a.claimTag(), ifLost)
+	return true
+}
+
+// EndPostedClaim takes the claim's revision, or 0 if the process has not told it. It reports
+// whether the claim is known to have failed, so that the request cannot have run.
+func (l *Ledger) EndPostedClaim(a *Attempt, revision uint64) (lost bool) {
+	a.revision, a.placed = revision, l.poster.Inbox().Forget(a.claimTag())
+	return !a.placed
+}
+
+// AwaitAnswer reports whether the answer that a process has posted is durable. If not, Settle must follow.
+func (l *Ledger) AwaitAnswer(a *Attempt) bool {
+	return l.poster.Inbox().Await(a.answerTag()) != 0
+}

@@ -1,0 +1,90 @@
+package ledger
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/field"
+	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/relay"
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+var errUnclaimed = outcome.Refused("the process has no receipt for the claim on the idempotency key")
+
+// Serve is relay.Serve with the process's half of what overlap.go describes. If the request has come ahead
+// of its claim, Serve waits for that before it calls run, and afterwards sends the answer to the store too.
+func Serve(ctx context.Context, store kv.Store, request, reply []byte, run relay.Runner) ([]byte, error) {
+	var o overlap
+	reply, err := relay.Serve(ctx, request, reply, func(ctx context.Context, x *relay.Exchange) (relay.Result, error) {
+		if x.Claim() != "" {
+			if err := o.awaitClaim(ctx, store, x); err != nil {
+				return relay.Result{}, err
+			}
+		}
+		return run(ctx, x)
+	})
+	if err != nil || o.revision == 0 {
+		return reply, err
+	}
+	return relay.Overlapped{Revision: o.revision, Waited: o.waited, Posted: o.postAnswer(reply)}.Append(reply), nil
+}
+
+// overlap is an attempt as the process that runs its request knows it.
+type overlap struct {
+	Attempt
+	poster           kv.Poster
+	gateway, version uint64
+	waited           time.Duration
+}
+
+// awaitClaim returns nil once the claim is durable, and otherwise a refusal.
+func (o *overlap) awaitClaim(ctx context.Context, store kv.Store, x *relay.Exchange) error {
+	if err := o.parse(x.Claim()); err != nil {
+		return outcome.Refused("malformed claim: %w", err)
+	}
+	poster, canPost := store.(kv.Poster)
+	if !canPost {
+		return errUnclaimed
+	}
+	began := time.Now()
+	if _, ready := poster.Leader(o.key); ready {
+		o.revision = poster.Inbox().Await(o.claimTag())
+	}
+	if o.revision == 0 || ctx.Err() != nil {
+		return errUnclaimed
+	}
+	o.poster, o.version, o.waited = poster, x.Version(), time.Since(began)
+	x.NoteClaimWait(o.waited)
+	rpc.NoteQueued(ctx, o.waited) // The store is a queue like any other.
+	return nil
+}
+
+// parse reverses PrepareOverlap.
+func (o *overlap) parse(claim string) error {
+	const attemptAt = nameSize + digestSize
+	if len(claim) < attemptAt+8 {
+		return errors.New("it is too short")
+	}
+	b := []byte(claim)
+	o.key = kv.Key{Space: Space, Name: claim[:nameSize]}
+	o.goal = entry{state: running, fingerprint: Fingerprint(b[nameSize:]), attempt: binary.LittleEndian.Uint64(b[attemptAt:])}
+	in := field.Read(b[attemptAt+8:])
+	o.expiry = kv.Expiry{TrimAfter: time.Duration(in.Uint()), DeleteAfter: time.Duration(in.Uint())}
+	o.leader, o.gateway = kv.Leader(in.Uint()), in.Uint()
+	return in.End()
+}
+
+// postAnswer posts the write that Settle would make, and reports whether it did. It leaves to the gateway an answer
+// that is not done or was streamed, and a redirect or a 304, which is stored with more of its request.
+func (o *overlap) postAnswer(encoded []byte) bool {
+	answer, err := relay.DecodeAnswer(encoded)
+	if err != nil || answer.Status == 0 || answer.Status/100 == 3 || len(encoded) > maxPosted {
+		return false
+	}
+	o.settle(o.version, encoded)
+	return o.poster.Post(o.next(), o.leader, kv.Posting{Tag: o.answerTag(), IfApplied: o.gateway, IfNot: o.gateway})
+}
