@@ -49,6 +49,9 @@ func (b *Batch) load(load kv.Load, today time.Time) (kv.Status, error) {
 		if !s.awaits(page.Key(e).Slot()) {
 			return kv.Elsewhere, nil
 		}
+		if page.Key(e).Space == kv.TxnSpace && e.Expiry.TrimAfter > 0 {
+			continue // A pending transaction must abort, since the locks that it took after the backup are lost.
+		}
 		b.head.revision = max(b.head.revision, e.Revision)
 		if e.Expiry.DeleteAfter > 0 {
 			// A record with a lifetime is a claim. What its holder has done since

@@ -13,6 +13,12 @@
 //	go test ./internal/store/sim -seeds 500
 //	go test ./internal/store/sim -seed 7 -v    # with the servers' logs
 //
+// Transactions run on the same servers through crashes, partitions and moves. They also run with no servers,
+// where a seed fixes the order of every message. Mutants show that this notices a broken rule:
+//
+//	go test ./internal/store/sim -run AnyOrder -schedules 100000
+//	go test ./internal/store/sim -run Mutants -mutants
+//
 // It also checks pipelined updates with porcupine, and measures them:
 //
 //	go test ./internal/store/sim -run Latencies -latencies -v

@@ -8,5 +8,5 @@ import "runtime"
 // which crashes if two threads use it at once. A run is also over ten times slower.
 func init() {
 	runtime.GOMAXPROCS(1)
-	*seeds = 1
+	*seeds, *schedules = 1, 100
 }

@@ -93,6 +93,11 @@ func (l *load) run(ctx context.Context) error {
 			_, err := s.Get(context.Background(), common())
 			l.note(due, err)
 		}
+	case "take", "booking":
+		task = func(s kv.Store, due time.Time) { l.note(due, l.transact(ctx, s)) }
+		if err := l.fillCounters(ctx); err != nil {
+			return err
+		}
 	case "scan":
 		return l.scan(ctx)
 	case "hot":
@@ -134,8 +139,12 @@ func (l *load) write(s kv.Store, due time.Time, w kv.Write) uint64 {
 	return r.Revision
 }
 
+func (l *load) newClaim() kv.Write {
+	return kv.Write{Key: fresh(), Value: noise(keptBytes), Expiry: kv.Expiry{TrimAfter: l.trim, TrimTo: keptBytes, DeleteAfter: l.keep}}
+}
+
 func (l *load) book(s kv.Store, due time.Time) {
-	w := kv.Write{Key: fresh(), Value: noise(keptBytes), Expiry: kv.Expiry{TrimAfter: l.trim, TrimTo: keptBytes, DeleteAfter: l.keep}}
+	w := l.newClaim()
 	if w.If = l.write(s, due, w); w.If != 0 {
 		w.Value = noise(l.size)
 		l.write(s, time.Now(), w)

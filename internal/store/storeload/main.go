@@ -1,4 +1,4 @@
-// Storeload measures one shard, whose servers it runs as processes on loopback,
+// Storeload measures a store, whose servers it runs as processes on loopback,
 // with TLS and fsync. The load is open: latency counts from when an operation was
 // due, so a slow shard cannot hide by slowing its clients.
 //
@@ -20,7 +20,7 @@ import (
 
 type options struct {
 	workload, beside, engine, fault, cpus, profile string
-	rate, clients, size, cache, scans              int
+	rate, clients, size, cache, scans, shards      int
 	duration, every, trim, keep, wake              time.Duration
 	fair                                           bool
 }
@@ -28,7 +28,8 @@ type options struct {
 func main() {
 	var o options
 	flag.StringVar(&o.workload, "workload", "ledger",
-		"ledger (a claim, then its answer), insert, overwrite, read, scan, or hot (each client swaps one key, as fast as it can)")
+		"ledger (a claim, then its answer), insert, overwrite, read, scan, hot (each client swaps one key, as fast as it can), "+
+			"take (a transaction that takes from the same counter as all others) or booking (one with a claim, three takes and an insert)")
 	flag.StringVar(&o.beside, "beside", "", "a second workload, at the same rate, of which only the CPU is counted")
 	flag.StringVar(&o.engine, "engine", "embedded",
 		"embedded (three replicas) or postgres (two servers, a primary and a synchronous standby)")
@@ -38,6 +39,7 @@ func main() {
 	flag.StringVar(&o.profile, "profile", "", "directory for the servers' CPU profiles")
 	flag.IntVar(&o.rate, "rate", 50000, "operations a second")
 	flag.IntVar(&o.clients, "clients", 16, "clients, each with its own connections")
+	flag.IntVar(&o.shards, "shards", 1, "how many embedded shards to run")
 	flag.IntVar(&o.scans, "scans", 1, "how many clients scan, in that workload")
 	flag.IntVar(&o.size, "size", 200, "bytes in a value")
 	flag.IntVar(&o.cache, "cache-mib", 256, "each embedded server's cache")
@@ -65,6 +67,9 @@ func main() {
 func measure(ctx context.Context, o options) (err error) {
 	if o.rate < 1 || o.clients < 1 || o.size < 1 || o.every <= 0 {
 		return errors.New("-rate, -clients, -size and -every must be positive")
+	}
+	if o.shards < 1 || o.shards > 1 && o.engine != "embedded" {
+		return errors.New("-shards must be positive, and 1 on PostgreSQL")
 	}
 	signals := map[string]syscall.Signal{"": 0, "kill": syscall.SIGKILL, "pause": syscall.SIGSTOP}
 	fault, known := signals[o.fault]

@@ -89,7 +89,14 @@ func (s *shard) start(ctx context.Context, o options) (err error) {
 		return err
 	}
 	s.dialer = &rpc.Dialer{Credential: credential}
-	each, count := orders{Credential: credential.Encode(), Profile: o.profile, CacheBytes: int64(o.cache) << 20}, 3
+	for i := 0; i < o.shards && err == nil; i++ {
+		err = s.addShard(ctx, o)
+	}
+	return err
+}
+
+func (s *shard) addShard(ctx context.Context, o options) (err error) {
+	each, count := orders{Credential: s.dialer.Credential.Encode(), Profile: o.profile, CacheBytes: int64(o.cache) << 20}, 3
 	if o.engine == "postgres" {
 		if err := s.startDatabases(o.cpus); err != nil {
 			return err
@@ -112,7 +119,7 @@ func (s *shard) start(ctx context.Context, o options) (err error) {
 		each.Replicas = addresses
 	}
 	for i, listener := range listeners {
-		each.Address, each.Dir = addresses[i], filepath.Join(s.dir, fmt.Sprint("server", i))
+		each.Address, each.Dir = addresses[i], filepath.Join(s.dir, fmt.Sprint("server", len(s.servers)))
 		if err := s.startServer(each, listener, o.cpus); err != nil {
 			return err
 		}
@@ -122,7 +129,13 @@ func (s *shard) start(ctx context.Context, o options) (err error) {
 	}
 	manager := kv.NewClient(s.dialer, rand.Uint64())
 	defer manager.Close()
-	return manager.Install(ctx, s.shards)
+	err = manager.Install(ctx, s.shards)
+	s.shards = s.shards.Settled()
+	manager.SetMap(s.shards)
+	for i := range s.shards.Shards {
+		err = errors.Join(err, manager.Configure(ctx, kv.Settings{Map: s.shards, Index: i, Format: kv.RowFormat}))
+	}
+	return err
 }
 
 func (s *shard) startServer(o orders, listener *net.TCPListener, cpus string) error {

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/placewell/placewell/internal/base/metrics"
 	"github.com/placewell/placewell/internal/base/outcome"
@@ -54,7 +55,8 @@ type Engine struct {
 	machine *machine
 
 	places    chan struct{} // holds a value for each transaction under way
-	fullUntil atomic.Int64  // a clock.Time
+	opened    time.Time
+	fullUntil atomic.Int64 // a clock.Time
 
 	missesLeft atomic.Int64 // until the next filter is built
 	filtering  atomic.Bool  // one is being built
@@ -82,7 +84,7 @@ func Open(config Config) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &Engine{config: config, group: group, machine: machine, places: make(chan struct{}, depth)}
+	e := &Engine{config: config, group: group, machine: machine, places: make(chan struct{}, depth), opened: time.Now()}
 	e.missesLeft.Store(leastMisses)
 	e.status, e.statusChanged = group.Status()
 	return e, nil
