@@ -152,7 +152,7 @@ func (c *Collector) addOperations(f *finding) {
 		// A record with no operations is still read back, to show that it is 0.
 		record := Record{count.Table, count.Key}
 		ops := c.evidence.Records[record]
-		if op := f.op(count); answered || op.Kind == counter.Maybe && !f.fate.Refused {
+		if op := f.op(count); answered || op.Kind == counter.Maybe && !f.fate.Refused || op.Kind == counter.Void && count.Op == "give" {
 			ops = append(ops, op)
 		}
 		c.evidence.Records[record] = ops

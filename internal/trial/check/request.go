@@ -22,6 +22,8 @@ type finding struct {
 	fate       Fate
 	// start and end bound whatever the request ran.
 	start, end time.Duration
+	// aborted is set if the request's transaction wrote nothing.
+	aborted bool
 	// counts holds its state operations, with results if fate.Build is set.
 	counts []workload.Count
 }
@@ -45,6 +47,7 @@ func examine(r *history.Request) finding {
 		if settled(a) {
 			f.end = min(f.end, a.Ended)
 		}
+		f.aborted = f.aborted || a.Outcome == history.Aborted
 		if a.Answered() {
 			answered = a
 		}
@@ -72,14 +75,15 @@ func examine(r *history.Request) finding {
 	return f
 }
 
-// settled reports whether the attempt says that the request ran and has stopped.
+// settled reports whether the attempt says that the request ran and can write no more.
 func settled(a *history.Attempt) bool {
-	return a.Outcome == history.Done || a.Outcome == history.Failed
+	return a.Outcome == history.Done || a.Outcome == history.Failed || a.Outcome == history.Aborted
 }
 
 func (f *finding) checkForm(a *history.Attempt) {
 	switch {
 	case a.Status == 0:
+	case a.Outcome == history.Aborted && f.Route.Atomic && (a.Status == 409 || a.Status == 500):
 	case a.Outcome != history.Done && statuses[a.Outcome] != a.Status:
 		f.accuse(NeverWrong, "this request cannot have that outcome and status")
 	case a.Outcome == history.Done && (a.Version == 0) == (a.Original == 0):
@@ -155,8 +159,14 @@ func (f *finding) op(c workload.Count) counter.Op {
 	switch {
 	case c.Op == "read":
 		op.Kind = counter.Read
+	case c.Op == "most":
+		op.Kind = counter.Most
+	case f.aborted:
+		op.Kind = counter.Void
 	case f.fate.Build == "":
 		op.Kind = counter.Maybe
+	case c.Op == "give":
+		op.Kind = counter.Give
 	}
 	return op
 }

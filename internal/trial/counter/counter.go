@@ -18,11 +18,16 @@ import (
 // Kind is what an operation did.
 type Kind uint8
 
-// A Maybe is an add whose result nobody saw. It took effect once or not at all.
+// A Maybe is an add whose result nobody saw. It took effect once or not at all. The last three are
+// for a state.Counter. A Give is an add with no result, and a Void is one that was aborted. A Most is a read
+// that also counts the gives that are open.
 const (
 	Add Kind = iota
 	Read
 	Maybe
+	Give
+	Void
+	Most
 )
 
 // Op is an operation that took effect at some instant from Start to End.
@@ -35,11 +40,14 @@ type Op struct {
 
 func (o Op) String() string {
 	return fmt.Sprintf("the %s that gave %d (%.6f-%.6fs)",
-		map[Kind]string{Add: "add", Read: "read", Maybe: "unseen add"}[o.Kind], o.Count, o.Start.Seconds(), o.End.Seconds())
+		map[Kind]string{Add: "add", Read: "read", Maybe: "unseen add", Most: "upper bound"}[o.Kind], o.Count, o.Start.Seconds(), o.End.Seconds())
 }
 
 // Check returns an error that names the first contradiction. It reorders ops.
 func Check(ops []Op) error {
+	if slices.ContainsFunc(ops, func(op Op) bool { return op.Kind >= Give }) {
+		return checkGives(ops)
+	}
 	slices.SortFunc(ops, func(a, b Op) int {
 		if a.Kind == Maybe || b.Kind == Maybe {
 			return cmp.Or(cmp.Compare(a.Kind/Maybe, b.Kind/Maybe), cmp.Compare(a.Start, b.Start))

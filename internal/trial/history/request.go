@@ -17,6 +17,7 @@ const (
 	Done     = "done"
 	Refused  = "refused"
 	Failed   = "failed"
+	Aborted  = "aborted"
 	Unknown  = "unknown"
 	Running  = "running"
 	Mismatch = "mismatch"

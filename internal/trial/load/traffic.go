@@ -105,7 +105,7 @@ func (c *Client) doAndProbe(ctx, scheduled context.Context, r *history.Request) 
 		r.Attempts = append(r.Attempts, <-rival)
 	}
 	// The rare outcomes are the likeliest to flip, so all of them are replayed.
-	if last.Outcome == history.Failed || last.Outcome == history.Unknown ||
+	if last.Outcome == history.Failed || last.Outcome == history.Aborted || last.Outcome == history.Unknown ||
 		last.Outcome == history.Done && (len(r.Attempts) > 1 || rand.N(replayOneIn) == 0) {
 		if rand.N(2) == 0 {
 			sleep(scheduled, rand.N(replayWithin))

@@ -101,6 +101,9 @@ func (v view) Failing(r *workload.Route) float64 {
 // Table is the index of a table's name.
 func (v view) Table(name string) int { return slices.Index(v.Tables, name) }
 
+// Counts reports whether a table is a state.Counter.
+func (v view) Counts(name string) bool { return slices.Contains(v.Counters, name) }
+
 // Source returns a build's main.go. If auditDir is set, it logs each run there.
 func Source(w *workload.Workload, b Build, auditDir string) ([]byte, error) {
 	v := view{Workload: w, Build: b, AuditDir: auditDir, RecordsPath: load.RecordsPath, Front: w.Routes[0].Method.Module}

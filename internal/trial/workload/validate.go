@@ -93,10 +93,7 @@ func (w *Workload) checkMethod(f *Method) error {
 		within("response_bytes", f.ResponseBytes, 0, maxPayload),
 	)
 	if s := f.State; s != nil {
-		err = cmp.Or(err, named("state.table", s.Table), oneOf("state.op", s.Op, "read", "add"), oneOf("state.by", s.By, "key", "id"))
-		if !slices.Contains(w.Tables, s.Table) {
-			w.Tables = append(w.Tables, s.Table)
-		}
+		err = cmp.Or(err, w.addState(s))
 	}
 	for i, c := range f.Calls {
 		if c == nil {
@@ -139,6 +136,26 @@ func (w *Workload) link() error {
 			return fmt.Errorf("route %s enters at %q, but there is no such method", r.Name, r.Entry)
 		}
 		r.Index, r.Wait = i, Millis(min(g.sizes[r.Method].waitMS, float64(24*time.Hour/time.Millisecond)))
+	}
+	return nil
+}
+
+// addState checks an operation, and lists its table.
+func (w *Workload) addState(s *State) error {
+	counts := s.Op == "give" || s.Op == "most"
+	if !slices.Contains(w.Tables, s.Table) {
+		w.Tables = append(w.Tables, s.Table)
+		if counts {
+			w.Counters = append(w.Counters, s.Table)
+		}
+	}
+	switch err := cmp.Or(named("state.table", s.Table), oneOf("state.op", s.Op, "read", "add", "put", "give", "most"), oneOf("state.by", s.By, "key", "id")); {
+	case err != nil:
+		return err
+	case counts != slices.Contains(w.Counters, s.Table):
+		return fmt.Errorf("%s cannot have both give or most, and another state.op", s.Table)
+	case s.Op == "put" && s.By != "id":
+		return errors.New("a put sets its count to 1, so it must be by id")
 	}
 	return nil
 }

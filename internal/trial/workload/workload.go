@@ -19,6 +19,8 @@ type Workload struct {
 	Methods []*Method `json:"-"`
 	// Tables lists the names of all tables, in order of first use.
 	Tables []string `json:"-"`
+	// Counters lists those among them that are a state.Counter.
+	Counters []string `json:"-"`
 	// Text is the file itself, which scaling does not change.
 	Text []byte `json:"-"`
 	// Warnings names what was in the file but is not part of the format.
@@ -62,7 +64,7 @@ type Method struct {
 // State is one operation on a counter.
 type State struct {
 	Table string `json:"table"`
-	// Op is "read" or "add".
+	// Op is "read", "add" or "put" in a table, and "give" or "most" in a state.Counter.
 	Op string `json:"op"`
 	// By is "key" or "id".
 	By string `json:"by"`
@@ -83,9 +85,10 @@ type Call struct {
 
 // Route is one kind of request.
 type Route struct {
-	Name  string `json:"name"`
-	Entry string `json:"entry"`
-	Keyed bool   `json:"keyed"`
+	Name   string `json:"name"`
+	Entry  string `json:"entry"`
+	Keyed  bool   `json:"keyed"`
+	Atomic bool   `json:"atomic"`
 
 	Method *Method `json:"-"`
 	// Index is its place in Workload.Routes.
@@ -159,11 +162,11 @@ func (w *Workload) ScaleTime(f float64) {
 
 // DropState leaves out state operations and idempotency keys.
 func (w *Workload) DropState() {
-	w.Tables = nil
+	w.Tables, w.Counters = nil, nil
 	for _, m := range w.Methods {
 		m.State = nil
 	}
 	for _, r := range w.Routes {
-		r.Keyed = false
+		r.Keyed, r.Atomic = false, false
 	}
 }
