@@ -163,7 +163,7 @@ func (q *request) forward(began time.Time) error {
 	relayed := relay.Request{Version: q.version.number, Route: e.index, HTTP: q.r, Wildcards: e.wildcards, Body: q.bodyRead(), Streamed: q.bodyStreamed}
 	relayed.ID, relayed.Token, relayed.StreamsEarly = q.id[0], q.attempt.Token(), q.shortOfRoom()
 	if e.Atomic {
-		relayed.Atomic, relayed.Transaction = true, q.attempt.AppendTransaction(make([]byte, 0, 64))
+		relayed.Atomic, relayed.Transaction = true, q.gateway.ledger.AppendTransaction(make([]byte, 0, 64), q.attempt)
 	}
 	relayed.Header, relayed.Local, relayed.Claim = q.header, q.local, q.overlap.claim
 	q.encoded = relayed.Append(buffer.Grow(q.encoded, len(relayed.Body)+512))

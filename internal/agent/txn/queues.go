@@ -22,11 +22,12 @@ const (
 
 // WatchQueues returns a store that tells the operator which key its transactions wait for most, if they queue for one.
 func WatchQueues(store kv.Store, board *notice.Board) kv.Store {
-	return &watchedStore{Store: store, board: board}
+	return &watchedStore{Store: store, Clock: kv.ClockOf(store), board: board}
 }
 
 type watchedStore struct {
 	kv.Store
+	kv.Clock
 	board *notice.Board
 
 	mu sync.Mutex

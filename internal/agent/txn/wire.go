@@ -10,6 +10,9 @@ import (
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
+// A call and its reply each carry the sender's instant. So in the store's order, which a restore keeps,
+// the pending row comes before every lock, and every lock before the decision.
+
 // Depart readies a call's scope for another process, and returns what Join needs there.
 // The writes that this process has started are in place first, so that the method sees them.
 func (s *Scope) Depart(ctx context.Context, by kv.Writer) ([]byte, error) {
@@ -19,14 +22,18 @@ func (s *Scope) Depart(ctx context.Context, by kv.Writer) ([]byte, error) {
 	if err := s.await(ctx); err != nil {
 		return nil, err
 	}
-	return field.AppendUints(s.id.Append(make([]byte, 0, 32)), uint64(max(time.Until(s.deadline), 0))), nil
+	left := max(time.Until(s.deadline), 0)
+	return field.AppendUints(s.id.Append(make([]byte, 0, 48)), uint64(left), s.instant()), nil
 }
 
-// Join starts a branch of a transaction that has begun. It is given a kv.Txn and the time that
-// is left, by Depart or by a gateway. The caller must Close it.
+func (b *branch) instant() uint64 { return uint64(kv.ClockOf(b.store).Instant()) }
+
+// Join starts a branch of a transaction that has begun. It is given a kv.Txn, the time that
+// is left and an instant, by Depart or by a gateway. The caller must Close it.
 func Join(ctx context.Context, store kv.Store, encoded []byte) (*Scope, error) {
 	in := field.Read(encoded)
 	id, left := kv.ReadTxn(&in), time.Duration(in.Uint())
+	kv.ClockOf(store).Witness(kv.Instant(in.Uint()))
 	if in.Failed() {
 		return nil, outcome.Refused("the call names no transaction")
 	}
@@ -41,7 +48,7 @@ func (s *Scope) AppendReport(reply []byte) []byte {
 	defer s.mu.Unlock()
 	start := len(reply)
 	reply = appendError(appendError(reply, s.broken), s.failed)
-	reply = field.AppendUints(reply, field.Flags(s.wrote), uint64(s.bytes))
+	reply = field.AppendUints(reply, field.Flags(s.wrote), uint64(s.bytes), s.instant())
 	for _, k := range s.keys {
 		reply = field.AppendUints(k.Key.Append(reply), k.Mark, field.Flags(k.read, k.locked))
 	}
@@ -61,6 +68,7 @@ func (s *Scope) CutReport(reply []byte, witness travel.Witness) (rest []byte, _ 
 		s.noteWrite()
 	}
 	s.addBytes(int(in.Uint()))
+	kv.ClockOf(s.store).Witness(kv.Instant(in.Uint()))
 	for in.More() {
 		var read, locked bool
 		place, mark := s.use(kv.ReadKey(&in)), in.Uint()

@@ -21,16 +21,17 @@ var abortedAnswer = (&relay.Answer{Result: relay.Result{Outcome: relay.Aborted, 
 func (e entry) isAtomicClaim() bool { return e.state == running && len(e.answer) > 0 }
 
 // AppendTransaction appends what txn.Join needs, if the attempt has begun a transaction. The attempt may be nil.
-func (a *Attempt) AppendTransaction(buf []byte) []byte {
+func (l *Ledger) AppendTransaction(buf []byte, a *Attempt) []byte {
 	if a == nil || a.txn.ID == 0 {
 		return buf
 	}
-	return field.AppendUints(a.txn.Append(buf), uint64(kv.MaxTxnTime))
+	return field.AppendUints(a.txn.Append(buf), uint64(kv.MaxTxnTime), uint64(kv.ClockOf(l.store).Instant()))
 }
 
 // AppendDecision encodes the keys and reads of a decision that a process has reached, for its gateway.
-func AppendDecision(buf []byte, _ kv.Store, d *kv.Decision) []byte {
-	buf = kv.AppendKeys(field.AppendUints(buf, field.Flags(d.Discard)), d.Keys)
+// It adds the instant of the process's store, so that the commit comes after the locks.
+func AppendDecision(buf []byte, store kv.Store, d *kv.Decision) []byte {
+	buf = kv.AppendKeys(field.AppendUints(buf, field.Flags(d.Discard), uint64(kv.ClockOf(store).Instant())), d.Keys)
 	buf = field.AppendUints(buf, uint64(len(d.Reads)))
 	for _, r := range d.Reads {
 		buf = field.AppendUints(r.Key.Append(buf), r.Mark)
@@ -41,6 +42,7 @@ func AppendDecision(buf []byte, _ kv.Store, d *kv.Decision) []byte {
 func (l *Ledger) parseDecision(encoded []byte) (d kv.Decision, _ error) {
 	in := field.Read(encoded)
 	in.Flags(&d.Discard)
+	kv.ClockOf(l.store).Witness(kv.Instant(in.Uint()))
 	d.Keys = kv.ReadKeys(&in)
 	for range in.Int(kv.MaxTxnKeys) {
 		d.Reads = append(d.Reads, kv.Read{Key: kv.ReadKey(&in), Mark: in.Uint()})

@@ -83,3 +83,17 @@ func readTimed(in *field.Reader, bit uint64) (uint64, Instant) {
 	number := in.Uint()
 	return number &^ bit, readInstant(in, number&bit != 0)
 }
+
+// A Clock is a client's highest instant. Whoever hands work from one client to another passes that on.
+type Clock interface {
+	Instant() Instant
+	Witness(seen Instant)
+}
+
+// ClockOf returns the clock of a store. One in memory has none, and needs none.
+func ClockOf(s Store) Clock {
+	if clock, ok := s.(Clock); ok {
+		return clock
+	}
+	return new(InstantClock)
+}
