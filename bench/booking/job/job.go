@@ -54,6 +54,9 @@ func Reply(w http.ResponseWriter, value any, err error) {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return
 	}
+	if value == Full {
+		w.WriteHeader(http.StatusGone)
+	}
 	_ = json.NewEncoder(w).Encode(value) // The client has gone.
 }
 

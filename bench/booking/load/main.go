@@ -83,7 +83,7 @@ func post(o job.Order) string {
 	}
 	answer, err := io.ReadAll(response.Body)
 	response.Body.Close()
-	if err != nil || response.StatusCode != http.StatusOK {
+	if err != nil || response.StatusCode != http.StatusOK && response.StatusCode != http.StatusGone {
 		c.Close()
 		return ""
 	}
