@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,9 @@ const (
 	askEvery = kv.WoundAfter / 2
 	// maxWait is how long a job waits for a lock. Its client then sends it again, unless it has given up.
 	maxWait = 100 * time.Millisecond
+	// wakeAtOnce is how many jobs a resolution wakes. Each that gets through wakes as many again, so a
+	// crowd of readers leaves in a few batches, and a long queue for the lock costs little each time it moves.
+	wakeAtOnce = 4
 )
 
 // lockWaits keeps the jobs that have met another transaction's lock. They are tried again in a batch
@@ -42,11 +46,17 @@ func (j *job) answerIn(b *shard.Batch) {
 	} else {
 		j.answer = b.Swap(&j.request)
 	}
+	if !j.blockedAt.IsZero() && j.answer.Status != kv.Blocked {
+		b.Transacted, b.Freed = true, append(b.Freed, j.request.Key)
+	}
 }
+
+// waits reports whether j waits for a lock that it meets.
+func (j *job) waits() bool { return j.request.Waits || j.request.Instant == 0 }
 
 // takeRead takes a read that has to wait, and reports whether j is one.
 func (w *lockWaits) takeRead(j *job) bool {
-	waits := j.answer.Status == kv.Blocked && !j.request.Prompt
+	waits := j.answer.Status == kv.Blocked && j.waits()
 	if waits {
 		w.submit(j)
 	}
@@ -56,7 +66,7 @@ func (w *lockWaits) takeRead(j *job) bool {
 // add takes a job that a batch has found blocked. Only the goroutine that runs the batches calls
 // add and wake, so a job cannot miss the resolution of the lock that it met.
 func (w *lockWaits) add(ctx context.Context, j *job) {
-	if j.request.Prompt {
+	if !j.waits() {
 		j.end(nil)
 		return
 	}
@@ -70,17 +80,24 @@ func (w *lockWaits) add(ctx context.Context, j *job) {
 	if _, watched := w.queues[key]; !watched {
 		w.watchers.Go(func() { w.watch(ctx, key) })
 	}
-	w.queues[key] = append(w.queues[key], j)
+	jobs := w.queues[key]
+	at := sort.Search(len(jobs), func(i int) bool { return jobs[i].request.Txn().Compare(j.request.Txn()) > 0 })
+	w.queues[key] = slices.Insert(jobs, at, j)
 }
 
-// wake submits the jobs that wait for the given keys.
+// wake submits the first jobs that wait for the given keys.
 func (w *lockWaits) wake(keys []kv.Key) {
+	var woken []*job
+	w.mu.Lock()
 	for _, key := range keys {
-		jobs := w.take(key, func(*job) bool { return true })
-		slices.SortStableFunc(jobs, func(a, b *job) int { return a.request.Txn().Compare(b.request.Txn()) })
-		for _, j := range jobs {
-			w.submit(j)
+		if jobs := w.queues[key]; len(jobs) > 0 {
+			first := min(len(jobs), wakeAtOnce)
+			woken, w.queues[key] = append(woken, jobs[:first]...), jobs[first:]
 		}
+	}
+	w.mu.Unlock()
+	for _, j := range woken {
+		w.submit(j)
 	}
 }
 
@@ -117,7 +134,7 @@ func (w *lockWaits) watch(ctx context.Context, key kv.Key) {
 			})
 		}
 		for _, j := range w.take(key, func(j *job) bool { return closing || time.Since(j.blockedAt) >= maxWait }) {
-			if !j.request.Patient {
+			if !j.request.Waits {
 				j.err = kv.ErrBlocked // Its client may not know the status.
 			}
 			j.end(nil)

@@ -151,8 +151,8 @@ func (c *Client) Get(ctx context.Context, key Key) (Record, error) {
 	}
 	a := c.newAttempts(ctx)
 	answer, err := c.atOwner(&a, key.Slot(), func(l *link, epoch uint64) (Answer, error) {
-		request := Request{Epoch: epoch, Write: Write{Key: key}}
-		return l.ask(&a, OpGet, &request.Instant, l.encoder(&a, &request))
+		request := Request{Epoch: epoch, Write: Write{Key: key}, Waits: a.blocked}
+		return l.ask(&a, OpGet, &request.Instant, request.Append)
 	})
 	return answer.Record, err
 }

@@ -209,7 +209,7 @@ func (l *link) write(a *attempts, r *Request) (answer Answer, err error) {
 		if r.Try == 0 {
 			r.Issued = p.description.Time // No copy is in doubt, so the ticket may have a new date.
 		}
-		r.offerToWait(a, p)
+		r.Waits = a.blocked
 		r.Instant = l.client.instantFor(p)
 		if first := a.deadline.IsZero(); first && p.via == 0 && l.relays.offered.Load() {
 			answer, err = l.relays.swap(a, p, r, p.conn.Probe())

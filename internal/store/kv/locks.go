@@ -84,16 +84,16 @@ func Unblock(ctx context.Context, s Store, key Key, waiters []Txn) (aborted []Tx
 		return nil, err
 	}
 	in := field.Read(answer.Value)
-	locks := readLocks(&in)
+	// The waiters come first. One of them may have got the lock since, and must not be aborted for a wait that is over.
+	var locks []Lock
 	waiters = slices.DeleteFunc(waiters, func(t Txn) bool { return t.ID == 0 })
-	if len(waiters) > 0 {
-		oldest := slices.MinFunc(waiters, Txn.Compare)
-		for i, l := range locks {
-			locks[i].Wounded = oldest.Compare(l.Txn) < 0
-		}
-	}
 	for _, t := range waiters {
 		locks = append(locks, Lock{Txn: t, Key: t.Key(), Waiting: true})
+	}
+	slices.SortFunc(waiters, Txn.Compare)
+	for _, l := range readLocks(&in) {
+		l.Wounded = len(waiters) > 0 && waiters[0].Compare(l.Txn) < 0
+		locks = append(locks, l)
 	}
 	err = Clear(ctx, s, locks)
 	for _, l := range locks {

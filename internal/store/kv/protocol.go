@@ -129,9 +129,9 @@ type Request struct {
 	Write
 	// Step, if set, says what to do with the Write.
 	Step *Step
-	// A request that meets a lock is Blocked at once if it is Prompt, and after a wait if it is
-	// Patient. Any other is refused after that wait, since a client of release.Previous knows no such status.
-	Prompt, Patient bool
+	// A request that meets a lock is Blocked at once, unless it Waits for a while first. One
+	// with no Instant waits and is then refused, since a client of release.Previous knows no such status.
+	Waits bool
 }
 
 // Status is a shard's verdict. Every one but Stale, Outdated and Blocked is final: unless it is OK, no
@@ -173,7 +173,7 @@ type Answer struct {
 func (r *Request) Append(buf []byte) []byte {
 	buf = field.AppendBytes(field.AppendBytes(buf, r.Key.Space), r.Key.Name)
 	buf = field.AppendUints(buf, r.Epoch, r.Client, r.Sequence, r.Sequence-r.Settled, r.Try,
-		field.Flags(r.Always, r.Delete, r.Queue, r.Guess, r.Prompt, r.Patient, r.Step != nil), r.If, r.Version)
+		field.Flags(r.Always, r.Delete, r.Queue, r.Guess, r.Waits, r.Step != nil), r.If, r.Version)
 	buf = field.AppendBytes(r.Expiry.append(buf), r.Value)
 	if r.Step != nil {
 		buf = r.Step.append(buf)
@@ -191,7 +191,7 @@ func (r *Request) Parse(b []byte) (err error) {
 	r.Epoch, r.Client, r.Sequence = in.Uint(), in.Uint(), in.Uint()
 	r.Settled, r.Try = r.Sequence-min(r.Sequence, uint64(in.Int(MaxUnsettled))), in.Uint()
 	var hasStep bool
-	in.Flags(&r.Always, &r.Delete, &r.Queue, &r.Guess, &r.Prompt, &r.Patient, &hasStep)
+	in.Flags(&r.Always, &r.Delete, &r.Queue, &r.Guess, &r.Waits, &hasStep)
 	r.If, r.Version, r.Expiry, r.Value = in.Uint(), in.Uint(), readExpiry(&in), in.Bytes()
 	r.Holder, r.Issued, r.Step = 0, 0, nil
 	if hasStep {

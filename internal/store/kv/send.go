@@ -35,7 +35,7 @@ func (c *Client) send(ctx context.Context, w Write, s *Step) (Answer, error) {
 			case s == nil:
 				return l.write(&a, &Request{Epoch: epoch, Write: w})
 			}
-			return l.step(&a, &Request{Epoch: epoch, Write: w, Step: s})
+			return l.step(&a, &Request{Epoch: epoch, Write: w, Step: s, Waits: a.blocked})
 		})
 		if a.blocked {
 			answer.Waited = time.Since(a.began)
@@ -53,23 +53,9 @@ func (l *link) step(a *attempts, r *Request) (Answer, error) {
 	case r.Step.NeedsTicket():
 		return l.write(a, r)
 	case r.Step.Reads():
-		return l.ask(a, OpGet, &r.Instant, l.encoder(a, r))
+		return l.ask(a, OpGet, &r.Instant, r.Append)
 	}
-	return l.ask(a, OpSwap, &r.Instant, l.encoder(a, r))
-}
-
-// encoder returns the encoding of r for whichever server the link leads to.
-func (l *link) encoder(a *attempts, r *Request) func([]byte) []byte {
-	return func(buf []byte) []byte {
-		r.offerToWait(a, l.path.Load())
-		return r.Append(buf)
-	}
-}
-
-// offerToWait tells a server that is sure to understand it that the client knows the status Blocked.
-func (r *Request) offerToWait(a *attempts, p *path) {
-	r.Prompt = !a.blocked && p != nil && p.via == 0 && p.conn.Release() >= release.Current
-	r.Patient = a.blocked
+	return l.ask(a, OpSwap, &r.Instant, r.Append)
 }
 
 // checkRelease refuses a step that the link's server could not parse.

@@ -240,7 +240,7 @@ func (h *txnHistory) check(ctx context.Context, s kv.Store) (commits int, err er
 			h.events = append(h.events, t.Operation)
 			commits++
 		case len(r.Value) > 0 || t.err == nil:
-			return 0, fmt.Errorf("a commit gave %v, and its claim has %q", t.err, r.Value)
+			return 0, errors.Join(fmt.Errorf("a claim has %q, which its commit's result denies", r.Value), t.err)
 		}
 	}
 	if porcupine.CheckOperations(serial.ToModel(), h.events) {

@@ -1,0 +1,75 @@
+package store_test
+
+import (
+	"errors"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/placewell/placewell/internal/base/metrics/metricstest"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/pki"
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+// A client of v0.6.0 sets no new flag, cannot parse a new status, and repeats what is refused.
+func TestAnOldClientIsRefusedUntilAnIntentIsResolved(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	address := c.addShard(1, "")[0].config.Address
+	c.raiseFormat()
+	pool := kv.NewPool(c.dialer(pki.Process, clientHost))
+	defer pool.Close()
+	conn, key := must.Have(pool.Get(t.Context(), address))(t), kv.Key{Space: "old"}
+	x := begin(t, c.store())
+	x.put("committed", key)
+	for _, op := range []uint16{kv.OpGet, kv.OpSwap} {
+		if answer, err := callAsOld(t, conn, op, key); !errors.Is(err, outcome.ErrRefused) {
+			t.Fatalf("operation %d on a locked key gave %+v, %v", op, answer, err)
+		}
+	}
+	must.Pass(t, x.commit())
+	for op, status := range map[uint16]kv.Status{kv.OpGet: kv.OK, kv.OpSwap: kv.Lost} {
+		if answer := must.Have(callAsOld(t, conn, op, key))(t); answer.Status != status || string(answer.Value) != "committed" {
+			t.Errorf("operation %d gave %+v", op, answer)
+		}
+	}
+}
+
+func callAsOld(t *testing.T, conn *rpc.Conn, op uint16, key kv.Key) (answer kv.Answer, _ error) {
+	request := kv.Request{Ticket: kv.Ticket{Client: 1}, Write: kv.Write{Key: key}}
+	reply, err := conn.Call(t.Context(), op, request.Append(nil), nil)
+	if err != nil {
+		return answer, err
+	}
+	return answer, answer.Parse(reply)
+}
+
+// More readers wait than their client has places for operations, and the lock's owner uses that client too.
+func TestACrowdOfWaitersLetsTheOwnerCommit(t *testing.T) {
+	t.Parallel()
+	const readers = 1500
+	c := newCluster(t)
+	server := c.addShard(1, "")[0]
+	c.raiseFormat()
+	s, key := c.store(), kv.Key{Space: "crowd"}
+	x := begin(t, s)
+	x.put("committed", key)
+	var crowd errgroup.Group
+	for range readers {
+		crowd.Go(func() error {
+			r, err := s.Get(t.Context(), key)
+			if err == nil && string(r.Value) != "committed" {
+				err = errors.New("a reader did not wait")
+			}
+			return err
+		})
+	}
+	must.Eventually(t, "the readers wait", func() bool {
+		return metricstest.Counter(t, server.config.Metrics, "placewell_store_lock_waits_total") >= readers
+	})
+	must.Pass(t, x.commit())
+	must.Pass(t, crowd.Wait())
+}
