@@ -136,7 +136,7 @@ func TestAViewerCanOnlyLook(t *testing.T) {
 	_, errFreeze := client.Freeze(ctx, true)
 	_, errRevoke := client.Revoke(ctx, pki.Named(pki.Admin, enrol.FirstOperator))
 	for _, err := range []error{errSettings, errFreeze, errRevoke} {
-		if err == nil || err.Error() != admin.ErrReadOnly.Error() {
+		if err == nil || err.Error() != admin.Denial(pki.Viewer).Error() {
 			t.Errorf("a manager gave %v", err)
 		}
 	}

@@ -68,6 +68,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [accepted-work](accepted-work.md) | Timers against the routes' own, when green may begin, and kept settings |
 | [schema-changes](schema-changes.md) | Records that two versions share, schemas that return, and values that read back |
 | [one-form](one-form.md) | A record has one form, which supersedes the entry above |
+| [audit-log](audit-log.md) | Who writes the entry for a command, and narrow roles |
 | [stored-formats](stored-formats.md) | Raising formats during an upgrade, and refusing older releases |
 | [shared-rows](shared-rows.md) | The rules that transactions, backups and moves share |
 | [manager-at-scale](manager-at-scale.md) | One leader and 5,000 nodes |

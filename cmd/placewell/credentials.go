@@ -67,8 +67,13 @@ func credentialCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "credential ROLE FILE --credential manager.json",
 		Short: "Make another credential file: a fresh join token, or an operator's",
-		Long: `Make another credential file. ROLE is node or store for a fresh join token, admin for
-an operator, or viewer for one who may only see the cluster's state and dashboard.`,
+		Long: `Make another credential file. ROLE is node or store for a fresh join token, or one of these:
+
+  viewer    may see the cluster's state and dashboard
+  deployer  may also deploy, roll back and abort, as a pipeline does
+  scaler    may also drain and remove machines, as an autoscaler does
+  reader    may also export tables, as a data warehouse does
+  admin     may do everything`,
 		Args: cobra.ExactArgs(2),
 	}
 	source := cmd.Flags().String("credential", "manager.json", "a manager's `file`, which holds the signing key")

@@ -53,7 +53,7 @@ func rootCommand() *cobra.Command {
 	group("Start a cluster", upCommand(), initCommand(), managerCommand(), storeCommand(), nodeCommand(), bootstrapCommand())
 	group("Release", deployCommand(), rollbackCommand(), abortCommand(), historyCommand())
 	group("Look", statusCommand(), dashboardCommand(), explainCommand(), logsCommand(),
-		whyCommand(), latencyCommand(), lookupCommand(), tablesCommand(), recordCommand(), exportCommand(), profileCommand())
+		whyCommand(), latencyCommand(), lookupCommand(), tablesCommand(), recordCommand(), exportCommand(), profileCommand(), auditCommand())
 	group("Steer placement", freezeCommand(), drainCommand(), apartCommand(), trafficCommand())
 	group("Maintain", awaitCommand(), shardCommand(), replaceCommand(), removeCommand(),
 		recoverCommand(), backupCommand(), restoreCommand(), credentialCommand(), revokeCommand())

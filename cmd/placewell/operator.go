@@ -9,8 +9,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,9 +25,6 @@ const (
 	localCredential = ".placewell/admin.json"
 )
 
-// viewerCommands only spares a viewer a slow or obscure failure. It is the members that enforce the role.
-var viewerCommands = []string{"status", "dashboard", "history", "explain", "latency", "await", "traffic", "shard locate"}
-
 // operator is one run of an operator's command.
 type operator struct {
 	*admin.Client
@@ -37,7 +32,7 @@ type operator struct {
 	out  io.Writer
 }
 
-// operate makes cmd an operator's command: one that needs an admin's credential, or a viewer's if it only reads.
+// operate makes cmd an operator's command: one that needs a credential whose role allows it.
 func operate(cmd *cobra.Command, run func(context.Context, operator) error) *cobra.Command {
 	path := cmd.Flags().String("credential", "", "the operator's `file` (default $"+credentialEnv+" or "+localCredential+")")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -50,12 +45,11 @@ func operate(cmd *cobra.Command, run func(context.Context, operator) error) *cob
 			return err
 		}
 		defer client.Close()
-		name := strings.TrimPrefix(cmd.CommandPath(), "placewell ")
-		if client.Dialer.Credential.Identity().Role == pki.Viewer && !slices.Contains(viewerCommands, name) {
-			return fmt.Errorf("%w\na viewer may run: %s", admin.ErrReadOnly, strings.Join(viewerCommands, ", "))
+		if err := checkRole(client.Dialer.Credential.Identity().Role, nameOf(cmd)); err != nil {
+			return err
 		}
 		recallManagers(client, credential)
-		err = run(cmd.Context(), operator{client, args, cmd.OutOrStdout()})
+		err = operator{client, args, cmd.OutOrStdout()}.audited(cmd, run)
 		if unsaved := rememberManagers(cmd.Context(), client, credential); unsaved != nil {
 			fmt.Fprintf(cmd.ErrOrStderr(), "warning: cannot save the managers' present addresses; list them in %s: %v\n", credential, unsaved)
 		}
@@ -78,7 +72,7 @@ func chooseCredential(named string) (string, error) {
 }
 
 func connect(path string) (*admin.Client, error) {
-	file, err := enrol.Load(path, pki.Admin, pki.Viewer)
+	file, err := enrol.Load(path, pki.Operators()...)
 	if path == localCredential && errors.Is(err, fs.ErrNotExist) {
 		return nil, errors.New("no cluster is named: pass --credential admin.json, set $" + credentialEnv +
 			", or run `placewell up` in this directory")

@@ -57,7 +57,7 @@ func revokeCommand() *cobra.Command {
 
   revoke FILE            the join token or the operator's certificate in that file
   revoke admin NAME      every admin's certificate with that name, now and later
-  revoke viewer NAME     the same for viewers
+  revoke viewer NAME     the same for viewers, and likewise for a deployer, scaler or reader
   revoke node MACHINE    a machine and its processes, even if it is up
   revoke store ADDRESS   a store server that is no longer in a shard
 
@@ -87,16 +87,16 @@ var errSigningKey = errors.New("a manager holds the key that signs every certifi
 func subjectOf(args []string, cluster string) (pki.Subject, error) {
 	if len(args) == 2 {
 		switch role := pki.Role(args[0]); role {
-		case pki.Admin, pki.Viewer, pki.Node:
+		case pki.Admin, pki.Viewer, pki.Deployer, pki.Scaler, pki.Reader, pki.Node:
 			return pki.Named(role, args[1]), nil
 		case pki.Store:
 			return pki.Named(role, args[1]), enrol.CheckAddresses(args[1:])
 		case pki.Manager:
 			return "", errSigningKey
 		}
-		return "", errors.New("give one FILE, or a ROLE (admin, viewer, node or store) and a NAME")
+		return "", errors.New("give one FILE, or a ROLE (admin, viewer, deployer, scaler, reader, node or store) and a NAME")
 	}
-	file, err := enrol.Load(args[0], enrol.Roles...)
+	file, err := enrol.Load(args[0], enrol.FileRoles...)
 	if err != nil {
 		return "", err
 	}

@@ -18,31 +18,6 @@ import (
 // maxControls bounds the pairs kept apart, and the drained machines.
 const maxControls = 5000
 
-// acceptOperator gives an admin every command, and a viewer those that only read.
-func (m *manager) acceptOperator() func(context.Context, rpc.Peer) rpc.Handler {
-	mux, older := m.commands((*leaderState).deploy), m.commands((*leaderState).deployForOlder)
-	return func(_ context.Context, peer rpc.Peer) rpc.Handler {
-		m.sightings.note(peer.Role, peer.Name)
-		serve := mux.Serve
-		if peer.Role == pki.Viewer {
-			serve = mux.Only(admin.ReadOnly, admin.ErrReadOnly)
-		} else if peer.Release < release.Current {
-			serve = older.Serve
-		}
-		return func(ctx context.Context, op uint16, request, reply []byte) ([]byte, error) {
-			return serve(context.WithValue(ctx, operatorKey{}, peer.Name), op, request, reply)
-		}
-	}
-}
-
-type operatorKey struct{}
-
-// operatorOf returns the name in the credential that gave a command.
-func operatorOf(ctx context.Context) string {
-	name, _ := ctx.Value(operatorKey{}).(string)
-	return name
-}
-
 // deployForOlder answers an older command, which drops what it does not know of a newer program's description.
 func (r *leaderState) deployForOlder(ctx context.Context, d admin.Deploy) (admin.Rollout, error) {
 	if d.Release.Program.Release > release.Previous {
@@ -121,7 +96,10 @@ func command[Req, Resp any](m *manager, mux *rpc.Mux, op rpc.Op[Req, Resp], meth
 	}))
 }
 
-func (r *leaderState) control(_ context.Context, change admin.Control) (admin.Controls, error) {
+func (r *leaderState) control(ctx context.Context, change admin.Control) (admin.Controls, error) {
+	if role := operatorOf(ctx).Role; role == pki.Scaler && (change.Freeze || change.Apart != [2]string{}) {
+		return admin.Controls{}, admin.Denial(role)
+	}
 	if !change.Undo {
 		if err := r.checkControl(change); err != nil {
 			return admin.Controls{}, err

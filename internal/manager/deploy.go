@@ -48,7 +48,7 @@ func (r *leaderState) deploy(ctx context.Context, d admin.Deploy) (admin.Rollout
 		JudgeFor: max(cmp.Or(d.JudgeFor, judge.DefaultWatch), 0), Exempt: d.Exempt, Urgent: d.Urgent, Note: rollout.Note{By: d.By, Message: d.Message},
 	}
 	if r.upgraded() {
-		request.Note.Credential = operatorOf(ctx)
+		request.Note.Credential = operatorOf(ctx).Name
 	}
 	if d.Rollback {
 		return r.rollBack(ctx, request, d)

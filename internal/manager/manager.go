@@ -145,7 +145,7 @@ func Run(ctx context.Context, config Config) error {
 		m.learnGeneration(peer.Identity)
 		return m.acceptNode(conn, peer)
 	})
-	server.Handle(admin.Service, []pki.Role{pki.Admin, pki.Viewer}, m.acceptOperator())
+	server.Handle(admin.Service, pki.Operators(), m.acceptOperator())
 	server.Handle(binariesService, []pki.Role{pki.Manager}, m.binaryHolder().Accept)
 	counts := rpc.NewMux()
 	lease.Count.Handle(counts, m.ownCountdown)

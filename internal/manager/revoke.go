@@ -153,6 +153,9 @@ func (s *stores) servers() []string {
 
 // revoke answers admin.OpRevoke.
 func (r *leaderState) revoke(ctx context.Context, subjects []pki.Subject) (admin.Revoked, error) {
+	if role := operatorOf(ctx).Role; role == pki.Scaler && len(subjects) > 0 {
+		return admin.Revoked{}, admin.Denial(role)
+	}
 	for _, address := range r.stores.servers() {
 		if slices.Contains(subjects, pki.Named(pki.Store, address)) {
 			return admin.Revoked{}, fmt.Errorf("%s still serves a shard; first give its seat to another with `placewell replace`", address)

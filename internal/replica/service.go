@@ -86,10 +86,10 @@ func (g *Group) serve() {
 	opReplace.Handle(operators, g.replace)
 	opBackup.Handle(operators, g.backup)
 	opCopyAhead.Handle(operators, g.copyAhead)
-	roles := []pki.Role{pki.Admin, pki.Viewer, pki.Manager, g.config.Role}
+	roles := pki.Operators(pki.Manager, g.config.Role)
 	g.config.Server.Handle(operatorService, roles, func(_ context.Context, peer rpc.Peer) rpc.Handler {
-		if peer.Role == pki.Viewer {
-			return operators.Only(func(op uint16) bool { return op == uint16(opDescribe) }, errors.New("a viewer cannot change or copy a replica"))
+		if peer.Role.Limited() {
+			return operators.Only(func(op uint16) bool { return op == uint16(opDescribe) }, fmt.Errorf("a %s cannot change or copy a replica", peer.Role))
 		}
 		return operators.Serve
 	})

@@ -3,7 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
-	"errors"
+	"fmt"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/outcome"
@@ -41,13 +41,16 @@ func (s *server) register(server *rpc.Server) {
 	kv.OpLoad.Handle(all, s.load)
 	kv.OpFound.Handle(all, s.found)
 	s.registerUpkeep(all)
-	roles := []pki.Role{pki.Process, pki.Node, pki.Store, pki.Manager, pki.Admin, pki.Viewer}
+	roles := pki.Operators(pki.Process, pki.Node, pki.Store, pki.Manager)
 	server.Handle(kv.Service, roles, func(_ context.Context, peer rpc.Peer) rpc.Handler {
 		if peer.Role == pki.Process || peer.Role == pki.Node {
 			return records.Serve
 		}
-		if peer.Role == pki.Viewer {
-			return all.Only(func(op uint16) bool { return op == uint16(kv.OpDescribe) }, errors.New("a viewer cannot read or write records"))
+		if peer.Role == pki.Reader {
+			return tablesOnly(records)
+		}
+		if peer.Role.Limited() {
+			return all.Only(func(op uint16) bool { return op == uint16(kv.OpDescribe) }, fmt.Errorf("a %s cannot read or write records", peer.Role))
 		}
 		return all.Serve
 	})

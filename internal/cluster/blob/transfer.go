@@ -38,7 +38,7 @@ func (s *Store) Serve(server *rpc.Server) {
 		_, err := s.put(ctx, rpc.StreamOf(ctx), hash, "")
 		return none{}, err
 	})
-	server.Handle(writeService, []pki.Role{pki.Admin}, mux.Accept)
+	server.Handle(writeService, []pki.Role{pki.Admin, pki.Deployer}, mux.Accept)
 }
 
 // ServeDownloads lets members download from the store.

@@ -29,8 +29,11 @@ const longestPath = 512
 // TokenLife is how long a join token lasts by default.
 const TokenLife = 30 * 24 * time.Hour
 
-// Roles lists the roles that have a file.
+// Roles lists the roles whose files a cluster starts with.
 var Roles = []pki.Role{pki.Manager, pki.Store, pki.Node, pki.Admin, pki.Viewer}
+
+// FileRoles lists the roles that can have a file.
+var FileRoles = pki.Operators(pki.Node, pki.Store, pki.Manager)
 
 // File is a credential file.
 type File struct {
@@ -63,14 +66,14 @@ func NewNamedFile(authority *pki.Authority, role pki.Role, name string, managers
 		f.PEM = string(authority.Encode())
 	case pki.Node, pki.Store:
 		f.PEM, f.Token = string(authority.Anonymous().Encode()), authority.Token(role, time.Now().Add(tokenLife))
-	case pki.Admin, pki.Viewer:
+	case pki.Admin, pki.Viewer, pki.Deployer, pki.Scaler, pki.Reader:
 		credential, err := authority.Issue(role, name)
 		if err != nil {
 			return File{}, err
 		}
 		f.PEM = string(credential.Encode())
 	default:
-		return File{}, fmt.Errorf("there is no role %q; choose from %v", role, Roles)
+		return File{}, fmt.Errorf("there is no role %q; choose from %v", role, FileRoles)
 	}
 	return f, CheckAddresses(managers)
 }

@@ -6,6 +6,7 @@ package pki
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"slices"
 	"strconv"
 )
 
@@ -21,10 +22,22 @@ const (
 	Admin   Role = "admin"
 	// Viewer is an operator who may see the cluster's state, and neither change it nor read its data.
 	Viewer Role = "viewer"
+	// A Deployer may also release versions, a Scaler drain and remove machines, and a Reader export tables.
+	Deployer Role = "deployer"
+	Scaler   Role = "scaler"
+	Reader   Role = "reader"
 )
 
+// Operators returns the roles of people and tools, followed by any others that it is given.
+func Operators(and ...Role) []Role {
+	return append([]Role{Admin, Viewer, Deployer, Scaler, Reader}, and...)
+}
+
 // Operator reports whether the role is a person's or a tool's, and not a member's.
-func (r Role) Operator() bool { return r == Admin || r == Viewer }
+func (r Role) Operator() bool { return slices.Contains(Operators(), r) }
+
+// Limited reports whether the role is an operator's that may call only some of a service's operations.
+func (r Role) Limited() bool { return r.Operator() && r != Admin }
 
 // serverName is what a client expects of a server with this role.
 func (r Role) serverName() string { return string(r) + ".placewell.internal" }

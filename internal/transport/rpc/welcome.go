@@ -94,8 +94,8 @@ func (s *Server) admit(ctx context.Context, peer Peer, asked hello) (binding, er
 	if handler == nil {
 		return binding{}, fmt.Errorf("service %q does not take this connection", asked.Service)
 	}
-	if peer.Role == pki.Viewer {
-		return binding{handler: handler, group: peer.Group}, nil // an interceptor would bypass the handler, which limits what a viewer may do
+	if peer.Role.Limited() {
+		return binding{handler: handler, group: peer.Group}, nil // an interceptor would bypass the handler, which limits what the role may do
 	}
 	return binding{handler, offered.intercept, peer.Group}, nil
 }

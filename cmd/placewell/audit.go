@@ -1,0 +1,121 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/placewell/placewell/internal/base/redact"
+	"github.com/placewell/placewell/internal/manager/admin"
+)
+
+// loggedAfterwards are the commands that must work while the managers can log nothing.
+var loggedAfterwards = []string{"bootstrap", "recover", "restore managers", "backup managers", "backup store", "logs", "profile"}
+
+// secretFlags have values that the audit log leaves out.
+var secretFlags = []string{"caller"}
+
+// endPatience is how long a command that has ended waits to say so.
+const endPatience = 3 * time.Second
+
+func auditCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "audit",
+		Short: "List the commands that changed the cluster or read its data, and who gave them",
+		Args:  cobra.NoArgs,
+	}
+	since := cmd.Flags().Duration("since", 7*24*time.Hour, "how far back to look")
+	return query(cmd, func(ctx context.Context, o operator) ([]admin.AuditEntry, error) {
+		if *since <= 0 {
+			return nil, errors.New("--since must be above 0")
+		}
+		entries, err := o.Audit(ctx, time.Now().Add(-*since))
+		slices.Reverse(entries)
+		return entries, err
+	}, showAudit)
+}
+
+func showAudit(out io.Writer, entries []admin.AuditEntry) {
+	t := newTable(out, "TIME", "ROLE", "NAME", "RESULT", "COMMAND")
+	for _, e := range entries {
+		t.row(e.Time.UTC().Format(time.RFC3339), string(e.Role), e.Name, cmp.Or(string(e.Result), "-"), e.Command)
+	}
+	t.end()
+}
+
+// audited runs a command, with an entry in the audit log unless a viewer could run it.
+func (o operator) audited(cmd *cobra.Command, run func(context.Context, operator) error) (err error) {
+	ctx, name := cmd.Context(), nameOf(cmd)
+	if name == "audit" || slices.Contains(viewerCommands, name) {
+		return run(ctx, o)
+	}
+	var number uint64
+	line, afterwards := commandLine(cmd, o.args), slices.Contains(loggedAfterwards, name)
+	if !afterwards {
+		if number, err = o.BeginCommand(ctx, line); err != nil {
+			return err
+		}
+	}
+	result := admin.Succeeded
+	if err = run(ctx, o); err != nil {
+		result = admin.Failed
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), endPatience)
+	defer cancel()
+	var unlogged error
+	if afterwards {
+		number, unlogged = o.BeginCommand(ctx, line)
+	}
+	if unlogged = cmp.Or(unlogged, o.EndCommand(ctx, number, result)); unlogged != nil && err == nil {
+		fmt.Fprintln(cmd.ErrOrStderr(), "warning: the audit log does not show that this command was done:", unlogged)
+	}
+	return err
+}
+
+func nameOf(cmd *cobra.Command) string { return strings.TrimPrefix(cmd.CommandPath(), "placewell ") }
+
+// commandLine returns a command as it could be typed. Its flags come first, so that a long list of arguments cannot hide one.
+func commandLine(cmd *cobra.Command, args []string) string {
+	words := []string{nameOf(cmd)}
+	cmd.Flags().Visit(func(f *pflag.Flag) {
+		switch value := f.Value.String(); {
+		case f.Name == "credential":
+		case slices.Contains(secretFlags, f.Name):
+			words = append(words, "--"+f.Name+"=...")
+		case value == "true" && f.NoOptDefVal == value:
+			words = append(words, "--"+f.Name)
+		default:
+			words = append(words, "--"+f.Name+"="+commandWord(value))
+		}
+	})
+	for _, arg := range args {
+		words = append(words, commandWord(arg))
+	}
+	return shorten(strings.Join(words, " "), admin.MaxCommandLine)
+}
+
+func commandWord(text string) string {
+	const longest = 256
+	text = redact.Credentials(text)
+	if quoted := strconv.Quote(text); text == "" || strings.Contains(text, " ") || quoted != `"`+text+`"` {
+		text = quoted
+	}
+	return shorten(text, longest)
+}
+
+func shorten(text string, bytes int) string {
+	const mark = "..."
+	if len(text) <= bytes {
+		return text
+	}
+	return strings.ToValidUTF8(text[:bytes-len(mark)], "") + mark
+}

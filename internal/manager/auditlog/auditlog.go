@@ -1,0 +1,66 @@
+// Package auditlog keeps the operators' commands in the managers' replicated state.
+package auditlog
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/manager/records"
+	"github.com/placewell/placewell/internal/replica"
+	"github.com/placewell/placewell/internal/transport/pki"
+)
+
+const (
+	// Kept is how many entries the log holds. Each further one deletes the oldest.
+	Kept     = 100_000
+	pageSize = 200
+
+	entryKeys = records.Family[admin.AuditEntry]("audit")
+	latestKey = records.Key[uint64]("latest audit")
+)
+
+// Begin returns the writes that add an entry, and its number. They must be committed before the next call.
+func Begin(state replica.Getter, entry admin.AuditEntry) (uint64, []records.Write, error) {
+	if len(entry.Command) > admin.MaxCommandLine {
+		return 0, nil, fmt.Errorf("the audit log takes commands of up to %d bytes", admin.MaxCommandLine)
+	}
+	latest, err := latestKey.Get(state)
+	entry.Number = latest + 1
+	writes := []records.Write{latestKey.Set(entry.Number), entryKeys.Key(entry.Number).Set(entry)}
+	if entry.Number > Kept {
+		writes = append(writes, entryKeys.Key(entry.Number-Kept).Delete())
+	}
+	return entry.Number, writes, err
+}
+
+// End returns the write that gives an entry its result. Only its author can, and nobody can change it then.
+func End(state replica.Getter, author pki.Identity, number uint64, result admin.Result) (records.Write, error) {
+	entry, err := entryKeys.Key(number).Get(state)
+	switch {
+	case err != nil:
+		return records.Write{}, err
+	case entry.Role != author.Role || entry.Name != author.Name:
+		return records.Write{}, fmt.Errorf("entry %d of the audit log is not this credential's", number)
+	case result != admin.Succeeded && result != admin.Failed, entry.Result != "" && entry.Result != result:
+		return records.Write{}, errors.New("a command ends once, as done or failed")
+	}
+	entry.Result = result
+	return entryKeys.Key(number).Set(entry), nil
+}
+
+// Page answers admin.OpAudit.
+func Page(state replica.Getter, below uint64) (page []admin.AuditEntry, err error) {
+	number, err := latestKey.Get(state)
+	if below != 0 {
+		number = min(number, below-1)
+	}
+	for ; err == nil && len(page) < pageSize; number-- {
+		var entry admin.AuditEntry
+		if entry, err = entryKeys.Key(number).Get(state); entry.Number == 0 {
+			break
+		}
+		page = append(page, entry)
+	}
+	return page, err
+}
