@@ -8,11 +8,13 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"github.com/placewell/placewell/internal/base/redact"
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/base/terminal"
 )
 
@@ -39,9 +41,7 @@ func rootCommand() *cobra.Command {
 	// Every command prints through these, so none can pass on a program's escape sequences.
 	root.SetOut(terminal.Writer{To: os.Stdout})
 	root.SetErr(terminal.Writer{To: os.Stderr})
-	if info, ok := debug.ReadBuildInfo(); ok {
-		root.Version = info.Main.Version
-	}
+	root.Version = version()
 	group := func(title string, commands ...*cobra.Command) {
 		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
 		for _, command := range commands {
@@ -62,6 +62,14 @@ func rootCommand() *cobra.Command {
 	})
 	explainArguments(root)
 	return root
+}
+
+// version returns the tag or commit that Go stamped on this build, or else the release that its source belongs to.
+func version() string {
+	if info, ok := debug.ReadBuildInfo(); ok && strings.HasPrefix(info.Main.Version, "v") {
+		return info.Main.Version
+	}
+	return release.Current.String() + " (built from source)"
 }
 
 // explainArguments makes each command below parent show its usage when given the

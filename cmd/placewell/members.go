@@ -249,6 +249,7 @@ func storeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		m.metrics.Add(func(p metrics.Page) { p.CertificateExpiry(credential.Expires()) })
 		blocklist, err := enrol.OpenBlocklist(m.Dir, credential)
 		if err != nil {
 			return err

@@ -23,6 +23,8 @@ const (
 	credentialEnv = "PLACEWELL_CREDENTIAL"
 	// localCredential is where `up` leaves the credential of its cluster.
 	localCredential = ".placewell/admin.json"
+	// expiryNotice is how long before its end each use of a credential warns of that.
+	expiryNotice = 30 * 24 * time.Hour
 )
 
 // operator is one run of an operator's command.
@@ -47,6 +49,9 @@ func operate(cmd *cobra.Command, run func(context.Context, operator) error) *cob
 		defer client.Close()
 		if err := checkRole(client.Dialer.Credential.Identity().Role, nameOf(cmd)); err != nil {
 			return err
+		}
+		if ends := client.Dialer.Credential.Expires(); time.Until(ends) < expiryNotice {
+			fmt.Fprintf(cmd.ErrOrStderr(), "warning: %s expires on %s; make another with `placewell credential`\n", credential, ends.Format(time.DateOnly))
 		}
 		recallManagers(client, credential)
 		err = operator{client, args, cmd.OutOrStdout()}.audited(cmd, run)

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -66,8 +68,23 @@ func readTraffic(path string) (*profile.File, error) {
 		return nil, err
 	}
 	file := new(profile.File)
-	if err := json.Unmarshal(textfile.Decode(saved), file); err != nil {
+	text := textfile.Decode(saved)
+	if err := json.Unmarshal(text, file); err != nil {
+		err = withLine(text, err)
 		return nil, fmt.Errorf("it is not JSON of up to %d MiB from `placewell traffic`: %w", maxTrafficBytes>>20, err)
 	}
 	return file, nil
+}
+
+// withLine adds its line to an error from decoding text as JSON.
+func withLine(text []byte, err error) error {
+	var offset int64
+	if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
+		offset = syntax.Offset
+	} else if mistyped, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		offset = mistyped.Offset
+	} else {
+		return err
+	}
+	return fmt.Errorf("line %d: %w", 1+bytes.Count(text[:max(offset-1, 0)], []byte("\n")), err)
 }

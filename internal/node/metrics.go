@@ -29,8 +29,7 @@ func (n *node) measure(p metrics.Page) {
 	p.Counter("machine_cpu_seconds_total",
 		"CPU of the machine or, if it is shared, of the node and its processes.", n.supervisor.CPU().Seconds())
 	p.Gauge("reserved_memory_bytes", "Memory kept ready for a rollout. The kernel takes it back under pressure.", float64(n.supervisor.Reserved()))
-	p.Gauge("certificate_expiry_timestamp_seconds", "When the node's certificate ends, unless it is renewed.",
-		float64(n.dialer.Credential.Expires().Unix()))
+	p.CertificateExpiry(n.dialer.Credential.Expires())
 	status := n.status()
 	p.Gauge("silent_peers", "Machines that have stopped answering this one.", float64(len(status.Silent)))
 	conditions, actions := notice.Count(status.Notices)

@@ -144,6 +144,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	n.lease = leasing.New(config.Machine.Incarnation, func(rights lease.Rights) { n.standing.takeRights(clock.Now(), rights) })
 	config.Metrics.Add(n.measure)
+	n.addProgramMetrics(config.Metrics)
 	members := &rpc.Server{Credential: credential, Incarnation: config.Machine.Incarnation}
 	reach.Serve(members, n.dialer)
 	n.reach = reach.Checker{Dialer: n.dialer, Server: members, Listen: n.supervisor.ListenForPeers, Changed: n.noteReach}

@@ -22,6 +22,7 @@ import (
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/failure"
+	"github.com/placewell/placewell/internal/cluster/scrape"
 	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/batchpoll"
@@ -180,6 +181,7 @@ func join(ctx context.Context, node *rpc.Conn, program *decl.Program, datagrams 
 	m.server = &rpc.Server{Credential: m.credential, Datagrams: datagrams, Version: release.Version, Incarnation: setup.Incarnation, DrainOver: 6 * time.Second}
 	m.server.Handle(route.Service, []pki.Role{pki.Node, pki.Process}, func(context.Context, rpc.Peer) rpc.Handler { return m.watchdog.Serve })
 	profiling.Serve(ctx, m.server)
+	scrape.Serve(m.server)
 	return m, orders, nil
 }
 
@@ -250,6 +252,7 @@ func (m *member) tell() {
 	for range m.changed {
 		status := m.agent.Status()
 		status.Clip()
+		status.HasMetrics = scrape.Handler.Load() != nil
 		m.growth.Annotate(&status)
 		status.Connected, status.Silent = m.router.Connected(), m.router.Silent()
 		status.Sick, status.Withdrawn = m.watchdog.Sick(), m.watchdog.Withdrawn()

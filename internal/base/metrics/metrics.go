@@ -30,6 +30,7 @@ const (
 type Registry struct {
 	mu      sync.Mutex
 	sources []func(Page)
+	foreign atomic.Pointer[func() []Foreign]
 	healthy atomic.Pointer[func() bool]
 }
 
@@ -76,7 +77,7 @@ func (r *Registry) Serve(listener net.Listener) error {
 	all := prometheus.NewRegistry()
 	all.MustRegister(r, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(all, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes, Timeout: scrapeTimeout}))
+	mux.Handle("GET /metrics", promhttp.HandlerFor(r.withForeign(all), promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes, Timeout: scrapeTimeout}))
 	mux.HandleFunc("GET /health", r.serveHealth)
 	server := http.Server{
 		Handler: mux, MaxHeaderBytes: maxHeader, ReadTimeout: scrapeTimeout,
@@ -105,6 +106,11 @@ func (p Page) Flag(name, help string, set bool, labels ...string) {
 		value = 1
 	}
 	p.Gauge(name, help, value, labels...)
+}
+
+// CertificateExpiry adds the end of the member's certificate.
+func (p Page) CertificateExpiry(ends time.Time) {
+	p.Gauge("certificate_expiry_timestamp_seconds", "When this server's certificate ends, unless it is renewed.", float64(ends.Unix()))
 }
 
 // Counter adds a figure that only rises, until it starts again from 0.

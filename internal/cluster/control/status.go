@@ -149,6 +149,8 @@ type ProcessStatus struct {
 	Sick *Sickness `cbor:",omitempty"`
 	// Withdrawn asks for the process to be left out of every caller's peers, for as long as it is set.
 	Withdrawn bool `cbor:",omitempty"`
+	// HasMetrics is set if the program has metrics of its own.
+	HasMetrics bool `cbor:",omitempty"`
 	// Grown is the bytes that it has come to hold beyond its modules' Memory, if they are many.
 	Grown int64 `cbor:",omitempty"`
 }
