@@ -25,6 +25,8 @@ const (
 	service = "reach"
 	// dialTime bounds each dial. A lookup that takes longer goes on, and serves the next round.
 	dialTime = 3 * time.Second
+	// headStart is how long the first witness is asked alone.
+	headStart = 250 * time.Millisecond
 	// Rounds are checkEvery apart, and retryEvery after a failure.
 	checkEvery, retryEvery = 5 * time.Second, time.Second
 	// failedRounds in a row make a node unreachable, so that a short cut or a slow name server moves no work.
@@ -148,8 +150,23 @@ func (c *Checker) round(ctx context.Context, witnesses []control.Contact) (probl
 	ctx, cancel := context.WithTimeout(ctx, 3*dialTime)
 	defer cancel()
 	testimonies := make(chan testimony, len(witnesses))
-	for _, witness := range witnesses {
-		go func() { testimonies <- c.ask(ctx, witness, address) }()
+	// Each testimony takes two TLS handshakes, so the other witnesses are asked only if the first is slow or does not call back.
+	firstFailed := make(chan struct{})
+	go func() {
+		t := c.ask(ctx, witnesses[0], address)
+		if !t.calledBack {
+			close(firstFailed)
+		}
+		testimonies <- t
+	}()
+	for _, witness := range witnesses[1:] {
+		go func() {
+			var t testimony
+			if sleep.AtMost(ctx, headStart, firstFailed) {
+				t = c.ask(ctx, witness, address)
+			}
+			testimonies <- t
+		}()
 	}
 	var unasked []string
 	for range witnesses {

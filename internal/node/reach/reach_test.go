@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -93,5 +94,25 @@ func TestOnlyFailuresInARowMakeANodeUnreachable(t *testing.T) {
 		if got, want := strings.Join(changes, " "), "xx.xxx:it cannot xx.xxxx.:"; got != want {
 			t.Errorf("the verdict changed at %q, want %q", got, want)
 		}
+	})
+}
+
+func TestAWitnessThatCallsBackAtOnceIsTheOnlyOneAsked(t *testing.T) {
+	var dials atomic.Int32
+	dialer := &rpc.Dialer{Credential: must.Have(must.Have(pki.NewAuthority())(t).Issue(pki.Node, "n"))(t)}
+	own, _ := startNode(t, dialer, 1)
+	_, good := startNode(t, dialer, 2)
+	counting := &rpc.Dialer{Credential: dialer.Credential, Network: func(ctx context.Context, network, address string) (net.Conn, error) {
+		dials.Add(1)
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}}
+	checker := &Checker{Dialer: counting, Server: own, Listen: func() (net.Listener, string, error) {
+		listener := must.Have(net.Listen("tcp", "127.0.0.1:0"))(t)
+		return listener, listener.Addr().String(), nil
+	}}
+	// On a busy host the first witness may use up its head start.
+	must.Eventually(t, "a round asks one witness", func() bool {
+		must.Have(checker.round(t.Context(), []control.Contact{good, good, good}))(t)
+		return dials.Swap(0) == 1
 	})
 }
