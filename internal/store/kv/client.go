@@ -131,6 +131,7 @@ func (c *Client) SetMap(m *Map) {
 }
 
 func (c *Client) retireLater(l *link, epoch uint64) {
+	l.removed.Store(true)
 	go func() {
 		if sleep.For(c.ctx, RetryTimeout) {
 			l.retire(epoch)
@@ -149,11 +150,7 @@ func (c *Client) Get(ctx context.Context, key Key) (Record, error) {
 	if err := key.Validate(); err != nil {
 		return Record{}, err
 	}
-	a := c.newAttempts(ctx)
-	answer, err := c.atOwner(&a, key.Slot(), func(l *link, epoch uint64) (Answer, error) {
-		request := Request{Epoch: epoch, Write: Write{Key: key}, Waits: a.blocked}
-		return l.ask(&a, OpGet, &request.Instant, request.Append)
-	})
+	answer, err := c.run(ctx, &operation{Request: Request{Write: Write{Key: key}}, op: OpGet, slot: key.Slot()})
 	return answer.Record, err
 }
 
@@ -164,47 +161,23 @@ func (c *Client) Swap(ctx context.Context, w Write) (Record, bool, error) {
 	if err := w.Validate(); err != nil {
 		return Record{}, false, err
 	}
-	return won(c.send(ctx, w, nil))
+	return won(c.run(ctx, &operation{Request: Request{Write: w}, op: OpSwap, slot: w.Key.Slot(), ticketed: true}))
+}
+
+// Step implements Store.
+func (c *Client) Step(ctx context.Context, w Write, s Step) (Answer, error) {
+	if err := s.validate(&w); err != nil {
+		return Answer{}, err
+	}
+	o := operation{Request: Request{Write: w, Step: &s}, op: OpSwap, slot: w.Key.Slot(), ticketed: s.NeedsTicket()}
+	if !o.ticketed && s.Reads() {
+		o.op = OpGet
+	}
+	return c.run(ctx, &o)
 }
 
 func (c *Client) newAttempts(ctx context.Context) attempts {
 	return attempts{ctx: ctx, closed: c.ctx, began: time.Now()}
-}
-
-// atOwner runs an operation at the shard that owns slot. It turns to another
-// shard only after the verdict Elsewhere, so a write is in doubt at one at most,
-// and what shards remember of writes need not move with their slots.
-func (c *Client) atOwner(a *attempts, slot int, run func(l *link, epoch uint64) (Answer, error)) (Answer, error) {
-	for {
-		r := c.routes.Load()
-		if len(r.links) == 0 {
-			return Answer{}, outcome.Refused("store: %w", errNoShards)
-		}
-		shard := r.shardOf(slot)
-		l := r.links[shard]
-		answer, err := l.inPlace(a, r.Epoch, run)
-		switch {
-		case err != nil:
-			return Answer{}, err
-		case answer.Status == Blocked:
-			a.blocked = true
-			if _, err := a.wait(nil, 0, ErrBlocked); err != nil {
-				return Answer{}, outcome.Refused("store: %w", err)
-			}
-			continue
-		case answer.Status != Elsewhere:
-			return answer, answer.Status.Err()
-		case answer.Map.Newer(r.Epoch):
-			c.SetMap(answer.Map)
-		case shard != r.owner[slot]:
-			// A race may lower it again, which costs only a round trip.
-			r.given[shard].Store(int32(slot + 1))
-			continue
-		}
-		if err := a.pause(errMoving); err != nil {
-			return Answer{}, outcome.Refused("store: %w", err)
-		}
-	}
 }
 
 // Err returns the error that a verdict means to its caller, if any.

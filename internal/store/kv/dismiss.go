@@ -3,7 +3,6 @@ package kv
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"math/rand/v2"
 
 	"golang.org/x/sync/errgroup"
@@ -48,14 +47,8 @@ func NewHolder(name string) uint64 {
 	}
 }
 
-// errUnchecked says that a shard was added after a write's permit had been read.
-var errUnchecked = errors.New("the permit must be read again")
-
 // checkPermit returns how many shards may take a write. Any later dismissal of its holder reaches all of those.
 func (c *Client) checkPermit(ctx context.Context, holder uint64) (shards int, _ error) {
-	if holder == 0 {
-		return MaxShards, nil
-	}
 	shards = len(c.routes.Load().links)
 	permit, err := c.Get(ctx, Permit(holder))
 	if err == nil && permit.Revision == 0 {

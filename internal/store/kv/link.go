@@ -27,8 +27,6 @@ var (
 	errClosed  = errors.New("the client is closed")
 	errRetired = errors.New("the store has been replaced by another")
 	errCrowded = errors.New("too many operations are waiting")
-	// errOutdated ends the path from which the ticket had its date.
-	errOutdated = outcome.Refused("the write is older than the shard's memory of writes")
 )
 
 // A link is a client's way to one shard.
@@ -39,6 +37,7 @@ type link struct {
 	incarnation uint64
 	path        atomic.Pointer[path] // nil until one is found
 	retired     atomic.Bool          // the client's map is of another store
+	removed     atomic.Bool          // its shard has left the store
 	writes      writeWindow
 	relays      listener
 	places      chan struct{} // holds a value for each more operation that may be sent
@@ -102,18 +101,32 @@ func (l *link) dropPath() {
 	}
 }
 
-// do calls try on the serving member until it succeeds. Its error matches no outcome.
-func (l *link) do(a *attempts, try func(*path) error) error {
+// awaitPath returns the way to the serving member. Its error matches no outcome.
+func (l *link) awaitPath(a *attempts) (*path, error) {
 	for {
-		var err error
 		switch p := l.path.Load(); {
 		case l.retired.Load():
-			err = errRetired
-		case p == nil:
-			_, err = a.wait(l.search(), maxPause, l.lastProblem())
-		default:
+			return nil, errRetired
+		case p != nil:
+			return p, nil
+		case l.removed.Load():
+			return nil, errRemoved
+		}
+		if _, err := a.wait(l.search(), maxPause, l.lastProblem()); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// do calls try on the serving member until it succeeds. It is for calls that concern the
+// whole shard and are harmless to repeat. Its error matches no outcome.
+func (l *link) do(a *attempts, try func(*path) error) error {
+	for {
+		p, err := l.awaitPath(a)
+		if err == nil {
 			err = try(p)
-			if l.noteOutcome(a.ctx, p, err); err == nil {
+			l.noteOutcome(a.ctx, p, err)
+			if err == nil {
 				return nil
 			}
 			err = a.pause(err)
@@ -133,22 +146,8 @@ func (l *link) noteOutcome(ctx context.Context, p *path, err error) {
 	}
 }
 
-// inPlace runs an operation in one of the places for those under way, unless it waits for a lock.
-func (l *link) inPlace(a *attempts, epoch uint64, run func(l *link, epoch uint64) (Answer, error)) (Answer, error) {
-	if a.blocked {
-		l.watch()
-		return run(l, epoch)
-	}
-	if err := l.enter(a); err != nil {
-		return Answer{}, err
-	}
-	defer l.leave()
-	return run(l, epoch)
-}
-
 // enter waits for a place among the operations under way.
 func (l *link) enter(a *attempts) error {
-	defer l.watch()
 	select {
 	case <-l.places:
 		return nil
@@ -179,67 +178,6 @@ func exchange(ctx context.Context, p *path, op uint16, valueBytes int, encode fu
 		err = answer.Parse(reply)
 	}
 	return answer, err
-}
-
-// ask runs an operation that changes nothing. It sets instant before each call of encode.
-func (l *link) ask(a *attempts, op uint16, instant *Instant, encode func([]byte) []byte) (answer Answer, err error) {
-	err = l.do(a, func(p *path) (err error) {
-		*instant = l.client.instantFor(p)
-		answer, err = exchange(a.ctx, p, op, 0, encode)
-		l.client.Witness(answer.Instant)
-		return err
-	})
-	if err != nil {
-		return Answer{}, outcome.Refused("%w", err)
-	}
-	return answer, nil
-}
-
-// write gives r a ticket and sends it until the shard has given its verdict.
-func (l *link) write(a *attempts, r *Request) (answer Answer, err error) {
-	if r.Ticket, err = l.writes.open(l.incarnation); err != nil {
-		return Answer{}, err
-	}
-	defer l.writes.settle(r.Sequence)
-	breaks, forgotten := l.history.breaks.Load(), false
-	err = l.do(a, func(p *path) (err error) {
-		if forgotten = r.Try > 0 && l.history.breaks.Load() != breaks; forgotten {
-			return nil
-		}
-		if r.Try == 0 {
-			r.Issued = p.description.Time // No copy is in doubt, so the ticket may have a new date.
-		}
-		r.Waits = a.blocked
-		r.Instant = l.client.instantFor(p)
-		if first := a.deadline.IsZero(); first && p.via == 0 && l.relays.offered.Load() {
-			answer, err = l.relays.swap(a, p, r, p.conn.Probe())
-		} else {
-			answer, err = exchange(a.ctx, p, OpSwap, len(r.Value), r.Append)
-		}
-		l.client.Witness(answer.Instant)
-		if err != nil && !errors.Is(err, outcome.ErrRefused) {
-			r.Try++
-		}
-		if err == nil && answer.Status == Outdated && r.Try == 0 {
-			return errOutdated
-		}
-		if err == nil && answer.Status == Blocked && r.Try > 0 {
-			a.blocked = true
-			return ErrBlocked // An earlier copy may yet be applied, so the write keeps its ticket.
-		}
-		return err
-	})
-	switch {
-	case forgotten:
-		return Answer{}, outcome.Unknown("store shard %d was replaced while the write was in doubt", l.shard+1)
-	case err == nil && answer.Status == Outdated:
-		return Answer{}, outcome.Unknown("store shard %d no longer remembers whether it applied the write", l.shard+1)
-	case err == nil:
-		return answer, nil
-	case r.Try > 0:
-		return Answer{}, outcome.Unknown("%w", err)
-	}
-	return Answer{}, outcome.Refused("%w", err)
 }
 
 // repeat runs an operation that is harmless to run twice.

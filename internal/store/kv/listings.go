@@ -14,9 +14,5 @@ func (c *Client) list(ctx context.Context, from Listing) (Answer, error) {
 	case <-ctx.Done():
 		return Answer{}, outcome.Refused("store: waiting for other scans: %w", ctx.Err())
 	}
-	a := c.newAttempts(ctx)
-	return c.atOwner(&a, from.Slot, func(l *link, epoch uint64) (Answer, error) {
-		from.Epoch = epoch
-		return l.ask(&a, OpList, &from.Instant, from.Append)
-	})
+	return c.run(ctx, &operation{listing: &from, op: OpList, slot: from.Slot})
 }

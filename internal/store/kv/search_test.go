@@ -91,8 +91,8 @@ func TestAClientUsesOnlyTheServersOfItsNewestMap(t *testing.T) {
 				t.Errorf("%q answered, and the map names only %s", got, next.address)
 			}
 			if before != client.routes.Load().links[0] {
-				request := Request{Write: Write{Key: key}}
-				if _, err := before.ask(&attempts{ctx: t.Context(), closed: t.Context()}, OpGet, &request.Instant, request.Append); !errors.Is(err, errRetired) {
+				read := operation{op: OpGet, link: before, client: client, attempts: client.newAttempts(t.Context())}
+				if _, _, err := read.try(); !errors.Is(err, errRetired) {
 					t.Errorf("a read that began under the old store gave %v", err)
 				}
 			}

@@ -1,0 +1,204 @@
+package kv
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/base/release"
+)
+
+// ErrBlocked refuses an operation that has waited for a lock for as long as a shard lets it.
+var ErrBlocked = outcome.Refused("a transaction has locked the key")
+
+var (
+	errRemoved   = errors.New("it has been removed")
+	errReplaced  = errors.New("it was replaced while the write was in doubt")
+	errForgotten = errors.New("it no longer remembers whether it applied the write")
+	// errOutdated ends the path from which the ticket had its date.
+	errOutdated = outcome.Refused("the write is older than the shard's memory of writes")
+)
+
+// An operation is a read, a write, a step or a page of a scan, on its way to the shard that owns its slot.
+//
+// A write is in doubt while its Try is above 0. It then stays at its shard and keeps its ticket until
+// that shard gives a verdict. So what shards remember of writes need not move with their slots.
+type operation struct {
+	Request
+	op   uint16
+	slot int
+	// listing takes the place of the request for OpList.
+	listing *Listing
+	// ticketed is set if the operation must not be applied twice.
+	ticketed bool
+
+	attempts
+	client *Client
+	// permitted is how many shards may take it; see checkPermit.
+	permitted int
+
+	// The rest is set from enterShard until leaveShard.
+	link                *link
+	routes              *routes
+	hasPlace, hasTicket bool
+	// breaks is that of the link's history when the ticket was opened.
+	breaks uint64
+}
+
+// run sends o until it has a verdict for its caller, or must give up. It is the only loop that sends an operation again.
+func (c *Client) run(ctx context.Context, o *operation) (answer Answer, err error) {
+	o.client, o.attempts = c, c.newAttempts(ctx)
+	for decided := false; !decided && err == nil; {
+		if o.link == nil {
+			err = o.enterShard()
+		} else {
+			answer, decided, err = o.try()
+		}
+	}
+	o.leaveShard()
+	if o.blocked {
+		answer.Waited = time.Since(o.began)
+	}
+	return answer, err
+}
+
+// enterShard chooses the shard, and takes a place and a ticket there. Every error is a refusal.
+func (o *operation) enterShard() (err error) {
+	r := o.client.routes.Load()
+	if len(r.links) == 0 {
+		return outcome.Refused("store: %w", errNoShards)
+	}
+	l := r.links[r.shardOf(o.slot)]
+	if o.Holder != 0 && l.shard >= o.permitted {
+		o.permitted, err = o.client.checkPermit(o.ctx, o.Holder)
+		return err
+	}
+	defer l.watch()
+	if !o.blocked {
+		if err := l.enter(&o.attempts); err != nil {
+			return err
+		}
+	}
+	o.link, o.routes, o.Epoch = l, r, r.Epoch
+	o.hasPlace, o.breaks = !o.blocked, l.history.breaks.Load()
+	if o.ticketed {
+		o.Ticket, err = l.writes.open(l.incarnation)
+		o.hasTicket = err == nil
+	}
+	return err
+}
+
+func (o *operation) leaveShard() {
+	if o.link == nil {
+		return
+	}
+	if o.hasTicket {
+		o.link.writes.settle(o.Sequence)
+	}
+	if o.hasPlace {
+		o.link.leave()
+	}
+	o.link, o.Ticket = nil, Ticket{}
+}
+
+// try sends o at most once. Unless that decides it, try also waits until the next is due.
+func (o *operation) try() (_ Answer, decided bool, _ error) {
+	l := o.link
+	p, err := l.awaitPath(&o.attempts)
+	switch {
+	case errors.Is(err, errRemoved) && o.Try == 0:
+		return Answer{}, false, o.turnElsewhere(nil)
+	case err != nil:
+		return Answer{}, false, o.giveUp(err)
+	case o.Try > 0 && l.history.breaks.Load() != o.breaks:
+		return Answer{}, false, o.giveUp(errReplaced)
+	case o.Try == 0 && o.Step != nil && p.conn.Release() < release.Current: // That server could not parse it.
+		return Answer{}, false, ErrOldFormat
+	}
+	answer, err := o.send(p)
+	l.noteOutcome(o.ctx, p, err)
+	switch {
+	case err != nil:
+		return Answer{}, false, o.giveUp(o.pause(err))
+	case answer.Status == Outdated:
+		return Answer{}, false, o.giveUp(errForgotten)
+	case answer.Status == Elsewhere:
+		return Answer{}, false, o.turnElsewhere(answer.Map)
+	case answer.Status == Blocked:
+		o.blocked = true
+		o.leaveShard()
+		_, err := o.wait(nil, 0, ErrBlocked)
+		return Answer{}, false, refuseIf(err)
+	}
+	return answer, true, answer.Status.Err()
+}
+
+// send makes one call. An error says that the same shard must be asked again.
+func (o *operation) send(p *path) (answer Answer, err error) {
+	l := o.link
+	if o.ticketed && o.Try == 0 {
+		o.Issued = p.description.Time // No copy is in doubt, so the ticket may have a new date.
+	}
+	o.Waits = o.blocked
+	o.Instant = o.client.instantFor(p)
+	if first := o.deadline.IsZero(); first && o.ticketed && p.via == 0 && l.relays.offered.Load() {
+		answer, err = l.relays.swap(&o.attempts, p, &o.Request, p.conn.Probe())
+	} else {
+		answer, err = exchange(o.ctx, p, o.op, len(o.Value), o.encode)
+	}
+	o.client.Witness(answer.Instant)
+	switch {
+	case err != nil && o.ticketed && !errors.Is(err, outcome.ErrRefused):
+		o.Try++
+	case err != nil:
+	case answer.Status == Outdated && o.Try == 0:
+		err = errOutdated
+	case answer.Status == Blocked && o.Try > 0: // An earlier copy may yet be applied.
+		o.blocked, err = true, ErrBlocked
+	}
+	return answer, err
+}
+
+func (o *operation) encode(buf []byte) []byte {
+	if o.listing == nil {
+		return o.Append(buf)
+	}
+	o.listing.Epoch, o.listing.Instant = o.Epoch, o.Instant
+	return o.listing.Append(buf)
+}
+
+// turnElsewhere leaves a shard that does not own the slot, and whose map may be newer.
+func (o *operation) turnElsewhere(m *Map) error {
+	r, shard := o.routes, o.link.shard
+	o.leaveShard()
+	switch {
+	case m.Newer(r.Epoch):
+		o.client.SetMap(m)
+	case shard != int(r.owner[o.slot]):
+		// A race may lower it again, which costs only a round trip.
+		r.given[shard].Store(int32(o.slot + 1))
+		return nil
+	}
+	return refuseIf(o.pause(errMoving))
+}
+
+// giveUp returns the error of an operation that ends at its shard without a verdict, or nil if cause is.
+func (o *operation) giveUp(cause error) error {
+	if cause == nil {
+		return nil
+	}
+	cause = fmt.Errorf("store shard %d: %w", o.link.shard+1, cause)
+	if o.Try > 0 {
+		return outcome.Unknown("%w", cause)
+	}
+	return outcome.Refused("%w", cause)
+}
+
+func refuseIf(cause error) error {
+	if cause == nil {
+		return nil
+	}
+	return outcome.Refused("store: %w", cause)
+}
