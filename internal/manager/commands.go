@@ -75,6 +75,7 @@ func (m *manager) commands(deploy func(*leaderState, context.Context, admin.Depl
 	command(m, mux, admin.OpBinaries, func(r *leaderState, _ context.Context, _ struct{}) ([]string, error) {
 		return r.wantedBinaries()
 	})
+	command(m, mux, admin.OpRearrange, (*leaderState).rearrange)
 	command(m, mux, admin.OpFormShards, (*leaderState).formShards)
 	command(m, mux, admin.OpHoldSpare, (*leaderState).holdSpare)
 	command(m, mux, admin.OpManagers, func(r *leaderState, _ context.Context, _ struct{}) (admin.Addresses, error) {

@@ -150,25 +150,8 @@ func (s *stores) add(ctx context.Context, servers []string) (*kv.Map, error) {
 		return nil, err
 	}
 	has := topology.Map != nil && slices.ContainsFunc(topology.Map.Shards, func(shard []string) bool { return kv.SameServers(shard, servers) })
-	switch {
-	case has && topology.Stopped() != nil && topology.Outdated() == "":
-		return topology.Map, nil // Whatever is left of the move goes on once the shard is resumed.
-	case topology.Fault() != "":
-		return nil, errors.New(topology.Fault())
-	case has && topology.Map.Moving:
-		return topology.Map, nil
-	case topology.Silence() != "":
-		// A silent shard may be the only one that knows of a later map.
-		return nil, outcome.Refused("every shard must answer, and %s", topology.Silence())
-	case slices.ContainsFunc(topology.Shards, func(in kv.Inspection) bool { return !in.Settings.Settled }) && !topology.Map.Moving:
-		if !has {
-			return nil, outcome.Refused("records are still moving between the shards")
-		}
-		unfinished := topology.Map.Clone()
-		unfinished.Moving = true
-		return unfinished, nil
-	case has:
-		return topology.Map, nil
+	if standing, err := awaited(topology, has); standing != nil || err != nil {
+		return standing, err
 	}
 	next, err := topology.Map.Add(servers)
 	if err != nil {

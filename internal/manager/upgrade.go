@@ -73,11 +73,18 @@ func (r *leaderState) awaitUpgrade() {
 }
 
 // checkMembersCanRun refuses a build of this release while a manager, or a node that is up, runs the previous one.
+// It refuses a build of the previous release that could not read the shard map.
 func (r *leaderState) checkMembersCanRun(program *control.Program) error {
-	if program.Release < release.Current {
-		return nil
+	switch {
+	case program.Release >= release.Current:
+		return r.requireMembersUpgraded("a program that is built with " + program.Release.String())
+	case r.stores.shards.Load().Listed():
+		return fmt.Errorf("%s cannot use a store in which a shard has been removed or a slot moved; build it with %s", program.Release, release.Current)
 	}
-	what := "a program that is built with " + program.Release.String()
+	return nil
+}
+
+func (r *leaderState) requireMembersUpgraded(what string) error {
 	for _, n := range r.fleet.Snapshot().Nodes {
 		if n.Up && n.Machine.Release == release.Previous {
 			return fmt.Errorf("%s needs every node to run %s, and %s runs %s", what, release.Current, n.Machine.Name, n.Machine.Release)

@@ -31,6 +31,7 @@ func (s *server) register(server *rpc.Server) {
 	}
 	s.forwarder.offer(all, uint16(kv.OpSpaces), uint16(kv.OpConfigure), uint16(kv.OpLoad), uint16(kv.OpReseal), uint16(kv.OpHold), uint16(kv.OpClaim))
 	s.forwarder.offer(all, uint16(kv.OpBegin), uint16(kv.OpRestore), uint16(kv.OpTransfer))
+	kv.OpHeat.Handle(all, s.heat)
 	kv.OpTransfer.Handle(all, s.take)
 	kv.OpBegin.Handle(all, s.beginGeneration)
 	kv.OpLastCommit.Handle(all, s.history.lastCommit)
@@ -73,7 +74,9 @@ func (s *server) operate(call rpc.Taken) bool {
 	if op == kv.OpPost {
 		request, j.relay, j.postedTo = j.posting.Parse(request), true, s.relay
 	}
-	switch err := j.request.Parse(request); {
+	err := j.request.Parse(request)
+	s.counting.Load().add(j.request.Key)
+	switch {
 	case err != nil:
 		j.end(refusal(err))
 	case op == kv.OpGet:

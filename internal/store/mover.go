@@ -164,6 +164,8 @@ func (m *mover) send(ctx context.Context, page kv.Transfer) (kv.Progress, error)
 
 // take serves kv.OpTransfer.
 func (s *server) take(ctx context.Context, page kv.Transfer) (progress kv.Progress, err error) {
+	s.peers.Witness(page.Instant)
+	defer func() { progress.Instant = s.seen.Instant() }()
 	var rejected error
 	if len(page.From) == 0 {
 		err = s.change(ctx, func(b *shard.Batch) { progress, rejected = b.Expect(page.Move) })

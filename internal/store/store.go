@@ -76,6 +76,7 @@ type server struct {
 	forwarder     forwarder
 	giving        chan struct{} // wakes the mover
 	history       history
+	counting      atomic.Pointer[slotCount]
 	wallClock     wallClock
 	seen          kv.InstantClock // of every state of its own shard that it has read or made
 	failing       atomic.Bool

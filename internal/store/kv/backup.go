@@ -37,7 +37,7 @@ func (c *Client) Backup(ctx context.Context, w io.Writer) error {
 	}
 	defer all.close()
 	m := c.Map()
-	first := c.inspect(ctx, m.ID(0), m.Shards[0])
+	first := c.inspect(ctx, m.ID(m.Present()[0]), m.Shards[m.Present()[0]])
 	if !first.Answered() {
 		return errors.New("the first shard stopped answering, so the backup must be taken again")
 	}

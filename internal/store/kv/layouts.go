@@ -37,8 +37,11 @@ func (m *Map) Add(servers []string) (*Map, error) {
 	return next, nil
 }
 
-// Remove returns the map in which each other shard takes an equal share of one's slots.
+// Remove returns the map in which each other shard takes an equal share of one's slots. That is m if it has none.
 func (m *Map) Remove(shard int) (*Map, error) {
+	if 0 <= shard && shard < m.size() && m.Spans(shard) == nil {
+		return m, nil
+	}
 	if err := m.checkPresent(shard); err != nil {
 		return nil, err
 	}

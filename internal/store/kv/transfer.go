@@ -31,6 +31,8 @@ type Transfer struct {
 	// Grant says that no page follows. The taker must not fall below the giver's Revision and Floor.
 	Grant           bool
 	Revision, Floor uint64
+	// The Client sets Instant here, and notes that of the Progress. So a release precedes its grant, and that the giver's drop.
+	Instant Instant
 }
 
 // Progress is a taker's account of a move.
@@ -41,10 +43,14 @@ type Progress struct {
 	// Taken means that this very transfer was applied, and Granted that the taker owns the slots.
 	Taken, Granted bool
 	// Aged is a time of the giver's. Each expiring record that the taker has is at least as old as it was then.
-	Aged uint64
+	Aged    uint64
+	Instant Instant
 }
 
 // Transfer sends a page to the given shard of the client's map.
 func (c *Client) Transfer(ctx context.Context, shard int, page Transfer) (Progress, error) {
-	return callShard(ctx, c, shard, OpTransfer, page)
+	page.Instant = c.Instant()
+	progress, err := callShard(ctx, c, shard, OpTransfer, page)
+	c.Witness(progress.Instant)
+	return progress, err
 }

@@ -7,9 +7,8 @@
 //
 //	a giver              how far the latest move from that shard has come
 //	c                    settings: map, floor and owned slots
-//	h                    head: format, revision counter, time, instant, progress of expiry
 //	d id                 the key of a record that changed while it was being moved
-//	h                    head: format, revision counter, time, progress of expiry
+//	h                    head: format, revision counter, time, instant, progress of expiry
 //	l                    generation: its number, and whether the shard has stopped
 //	m                    the managers' seal
 //	n                    the mark of the latest restore

@@ -30,7 +30,7 @@ func (m *machine) startProcess(ctx context.Context, version uint64) {
 func (m *machine) followFloor(ctx context.Context, store *kv.Client, every time.Duration) {
 	for sleep.For(ctx, every) {
 		if shards := m.node.Map(); shards != nil {
-			if floor := store.Inspect(ctx, shards.Shards[0]).Settings.Floor; floor > m.process.Load().version {
+			if floor := store.Inspect(ctx, shards.Shards[shards.Present()[0]]).Settings.Floor; floor > m.process.Load().version {
 				m.startProcess(ctx, floor)
 			}
 		}

@@ -1,0 +1,89 @@
+package manager
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/base/release"
+	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/manager/rollout"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// rearrange answers admin.OpRearrange.
+func (r *leaderState) rearrange(ctx context.Context, change admin.Rearrangement) (*kv.Map, error) {
+	s := r.stores
+	s.editing.Lock()
+	defer s.editing.Unlock()
+	if s.unwitnessed() {
+		return nil, outcome.Refused(awaitingWitnesses)
+	}
+	topology, err := s.rediscover(ctx)
+	if err != nil || topology.Map == nil {
+		return nil, cmp.Or(err, errors.New("the cluster has no store"))
+	}
+	var next *kv.Map
+	if change.Remove {
+		next, err = topology.Map.Remove(change.Shard)
+	} else {
+		next, err = topology.Map.Move(change.Slots, change.Shard)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if standing, err := awaited(topology, next == topology.Map); standing != nil || err != nil {
+		return standing, err
+	}
+	if err := cmp.Or(r.checkAllReadLists(), s.client.RequireRelease(ctx, next)); err != nil {
+		return nil, err
+	}
+	return next, s.replace(next, false)
+}
+
+// awaited returns nothing if a change of the layout may begin. If it has begun, it returns the map, which is Moving until the end.
+func awaited(topology *kv.Topology, begun bool) (*kv.Map, error) {
+	unsettled := func(in kv.Inspection) bool { return !in.Settings.Settled && !in.Removed }
+	switch {
+	case begun && topology.Stopped() != nil && topology.Outdated() == "":
+		return topology.Map, nil // Whatever is left of the move goes on once the shard is resumed.
+	case topology.Fault() != "":
+		return nil, errors.New(topology.Fault())
+	case begun && topology.Map.Moving:
+		return topology.Map, nil
+	case topology.Silence() != "":
+		// A silent shard may be the only one that knows of a later map.
+		return nil, outcome.Refused("every shard must answer, and %s", topology.Silence())
+	case slices.ContainsFunc(topology.Shards, unsettled) && !topology.Map.Moving:
+		if !begun {
+			return nil, outcome.Refused("records are still moving between the shards")
+		}
+		unfinished := topology.Map.Clone()
+		unfinished.Moving = true
+		return unfinished, nil
+	case begun:
+		return topology.Map, nil
+	}
+	return nil, nil
+}
+
+// checkAllReadLists refuses a map that lists its slots while a member or a build of the previous release may need to read it.
+func (r *leaderState) checkAllReadLists() error {
+	const what = "removing a shard or moving a slot"
+	if err := r.requireMembersUpgraded(what); err != nil {
+		return err
+	}
+	builds := r.state().Builds()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, build := range builds {
+		if known := r.releases[build.Origin]; known != nil && known.Program.Release == release.Previous {
+			return fmt.Errorf("%s needs every build that runs, or that a rollback can reach, to be built with %s, and that of version %d is built with %s; "+
+				"rollbacks reach the last %d deploys, and each `placewell deploy --again` counts", what, release.Current, build.Origin, release.Previous, rollout.MaxBuilds)
+		}
+	}
+	return nil
+}
