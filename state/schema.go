@@ -2,17 +2,27 @@ package state
 
 import (
 	"reflect"
+	"time"
 
 	"github.com/placewell/placewell/internal/agent/table"
 )
 
-// An Option describes a table's schema.
+// An Option describes a table.
 type Option func(*table.Options)
 
 // Number names a table's schema. The default is 0. Raise it for any change but adding or removing
 // a field, say from dollars to cents, and keep it when the conversion is deleted.
 func Number(n uint64) Option {
 	return func(o *table.Options) { o.Number = n }
+}
+
+// KeepFor has each record deleted once it has not changed for the given time. That happens in the
+// background, and until then the record reads as usual. To add or shorten the expiry of a table that
+// has been deployed, the operator must name it in `placewell deploy --expire`.
+//
+//	var Bookings = state.NewTable[Booking]("bookings", state.KeepFor(12*7*24*time.Hour))
+func KeepFor(d time.Duration) Option {
+	return func(o *table.Options) { o.KeepFor = &d }
 }
 
 // Rest carries the stored fields that a struct does not declare, so that another version can add

@@ -96,7 +96,7 @@ this host, since it is run here to list its modules.`,
 		fmt.Fprintln(o.out, "settings:", chosen)
 		d.Release, d.KeepSettings, d.Commit = p.release, chosen.keep, cmp.Or(d.Commit, commitOf(p.binary))
 		if d.ID == "" {
-			if done, err := o.nameRollout(ctx, d, p, before, *again || len(d.Erase) > 0); done || err != nil {
+			if done, err := o.nameRollout(ctx, d, p, before, *again || len(d.Erase)+len(d.Expire) > 0); done || err != nil {
 				return err
 			}
 		}

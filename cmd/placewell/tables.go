@@ -37,6 +37,9 @@ func showTables(out io.Writer, tables []schema.Summary) {
 		case t.Mixed && t.Number != nil:
 			fmt.Fprintf(out, "  the first deploy after the rollback window converts it to schema number %d\n", *t.Number)
 		}
+		if t.KeepFor > 0 {
+			fmt.Fprintf(out, "  a record is deleted %v after its last write\n", t.KeepFor)
+		}
 		if len(t.Carried) > 0 {
 			fmt.Fprintf(out, "  it carries fields that the program does not declare: %s\n", strings.Join(t.Carried, ", "))
 		}
@@ -58,7 +61,7 @@ func (o operator) table(ctx context.Context, name string) (schema.Summary, error
 	return schema.Summary{Name: name, Mixed: true}, nil
 }
 
-// fieldFlags adds the flags by which a deploy says what becomes of removed fields.
+// fieldFlags adds the flags by which a deploy says what becomes of removed fields and old records.
 func fieldFlags(cmd *cobra.Command, d *admin.Deploy) {
 	addTo := func(names *[]schema.FieldName) func(string) error {
 		return func(text string) error {
@@ -68,5 +71,6 @@ func fieldFlags(cmd *cobra.Command, d *admin.Deploy) {
 		}
 	}
 	cmd.Flags().Func("erase", "erase a removed field, named as `TABLE:FIELD`, from every record; may be repeated", addTo(&d.Erase))
+	cmd.Flags().StringArrayVar(&d.Expire, "expire", nil, "let a new or shorter state.KeepFor delete the old records of a `TABLE`; may be repeated")
 	cmd.Flags().Func("revive", "let a removed field, named as `TABLE:FIELD`, return with its old values; may be repeated", addTo(&d.Revive))
 }

@@ -25,9 +25,10 @@ type scanCounter struct {
 	scans atomic.Int32
 }
 
-func (s *scanCounter) Scan(ctx context.Context, space string, visit func(string, kv.Record) error) error {
+// Map is asked for once in each walk through a table.
+func (s *scanCounter) Map() *kv.Map {
 	s.scans.Add(1)
-	return s.Store.Scan(ctx, space, visit)
+	return nil
 }
 
 func TestASweepThatMeetsABadRecordSaysSoAndRests(t *testing.T) {

@@ -64,7 +64,7 @@ func (r *leaderState) deploy(ctx context.Context, d admin.Deploy) (admin.Rollout
 	if err != nil {
 		return admin.Rollout{}, fmt.Errorf("this binary cannot be deployed: %w", err)
 	}
-	request.Build.Commit, request.Erase, request.Revive = d.Commit, d.Erase, d.Revive
+	request.Build.Commit, request.Erase, request.Revive, request.Expire = d.Commit, d.Erase, d.Revive, d.Expire
 	if err := r.awaitSchemas(ctx, request, d.DryRun); err != nil {
 		return admin.Rollout{}, err
 	}

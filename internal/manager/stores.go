@@ -69,6 +69,7 @@ func (s *stores) run() {
 	jobs.Go(func() { s.persist("moving slots", &s.discovered, s.install) })
 	jobs.Go(func() { s.persist("reading the store's schemas", &s.discovered, s.audit) })
 	jobs.Go(s.balanceLeads)
+	jobs.Go(s.expire)
 	jobs.Wait()
 }
 

@@ -22,12 +22,13 @@ func (s *server) register(server *rpc.Server) {
 	records, all := rpc.NewMux(), rpc.NewMux()
 	for _, mux := range []*rpc.Mux{records, all} {
 		mux.Handle(kv.OpList, s.list)
+		mux.Handle(kv.OpTend, s.tend)
 		kv.OpAwait.Handle(mux, s.await)
 		kv.OpDescribe.Handle(mux, s.describe)
 		kv.OpCheckLoss.Handle(mux, checkLoss)
 		kv.OpSubscribe.Handle(mux, s.relay.subscribe)
 		kv.Forwarded(kv.OpAwait).Handle(mux, s.forwarder.await)
-		s.forwarder.offer(mux, kv.OpGet, kv.OpSwap, kv.OpList, uint16(kv.OpCheckLoss))
+		s.forwarder.offer(mux, kv.OpGet, kv.OpSwap, kv.OpList, kv.OpTend, uint16(kv.OpCheckLoss))
 	}
 	s.forwarder.offer(all, uint16(kv.OpSpaces), uint16(kv.OpConfigure), uint16(kv.OpLoad), uint16(kv.OpReseal), uint16(kv.OpHold), uint16(kv.OpClaim))
 	s.forwarder.offer(all, uint16(kv.OpBegin), uint16(kv.OpRestore), uint16(kv.OpTransfer))

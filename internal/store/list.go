@@ -52,17 +52,11 @@ func (s *server) list(ctx context.Context, _ uint16, request, reply []byte) ([]b
 	}
 	var answer kv.Answer
 	var locked []kv.Key
-	var misdirected, failure error
-	err := s.listTurn.take(ctx, func() (rest time.Duration) {
-		failure = s.viewRecords(ctx, nil, func(v *shard.View) {
-			began := time.Now()
-			misdirected = checkShard(ctx, v, listing.Epoch)
-			answer = v.List(listing)
-			locked, rest = v.Locked, min(listRest*time.Since(began), longestListRest)
-		})
-		return rest
+	err := s.scanInTurn(ctx, listing.Epoch, func(v *shard.View) {
+		answer = v.List(listing)
+		locked = v.Locked
 	})
-	if err = cmp.Or(err, failure, misdirected); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	if len(locked) > 0 {
@@ -74,4 +68,19 @@ func (s *server) list(ctx context.Context, _ uint16, request, reply []byte) ([]b
 		answer.Instant = s.seen.Instant()
 	}
 	return answer.Append(reply), nil
+}
+
+// scanInTurn is viewRecords for a scan by a client whose map has the given epoch.
+func (s *server) scanInTurn(ctx context.Context, epoch uint64, scan func(*shard.View)) error {
+	var misdirected, failure error
+	err := s.listTurn.take(ctx, func() (rest time.Duration) {
+		failure = s.viewRecords(ctx, nil, func(v *shard.View) {
+			began := time.Now()
+			misdirected = checkShard(ctx, v, epoch)
+			scan(v)
+			rest = min(listRest*time.Since(began), longestListRest)
+		})
+		return rest
+	})
+	return cmp.Or(err, failure, misdirected)
 }

@@ -71,6 +71,7 @@ type server struct {
 	lockWaits     lockWaits
 	resolver      resolver
 	listTurn      restingTurn
+	choreTurn     restingTurn
 	intakeTurn    restingTurn
 	relay         *relay
 	forwarder     forwarder
@@ -111,7 +112,7 @@ func Run(ctx context.Context, config Config) error {
 	s.history.dir = dir
 	s.history.last.Store(&last)
 	s.history.shard.Store(uint64(last.Shard))
-	s.listTurn, s.intakeTurn = newRestingTurn(), newRestingTurn()
+	s.listTurn, s.intakeTurn, s.choreTurn = newRestingTurn(), newRestingTurn(), newRestingTurn()
 	s.forwarder.group, _ = storage.(replicated)
 	s.forwarder.pool = kv.NewPool(config.Dialer)
 	s.register(listener)

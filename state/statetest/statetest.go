@@ -18,6 +18,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/store/memory"
+	"github.com/placewell/placewell/internal/store/walk"
 	"github.com/placewell/placewell/state"
 )
 
@@ -34,11 +35,12 @@ func NewTable[T any](name string, options ...state.Option) *state.Table[T] {
 // A Store is the shared data of an imaginary cluster. Its methods fail the test
 // on error, and must be called from the test's goroutine.
 type Store struct {
-	t        testing.TB
-	memory   *memory.Store
-	catalog  schema.Catalog
-	versions []*Version     // version n is at n-1
-	next     schema.Consent // for the next deploy
+	t          testing.TB
+	memory     *memory.Store
+	catalog    schema.Catalog
+	versions   []*Version     // version n is at n-1
+	next       schema.Consent // for the next deploy
+	stopExpiry func()
 }
 
 // A Version is one deployed set of tables.
@@ -52,7 +54,16 @@ type Version struct {
 func (v *Version) Context() context.Context { return v.ctx }
 
 // NewStore returns an empty store.
-func NewStore(t testing.TB) *Store { return &Store{t: t, memory: memory.New()} }
+func NewStore(t testing.TB) *Store {
+	s := &Store{t: t, memory: memory.New(), stopExpiry: func() {}}
+	t.Cleanup(func() { s.stopExpiry() })
+	return s
+}
+
+func (s *Store) restartExpiry() {
+	s.stopExpiry()
+	s.stopExpiry = walk.StartExpiries(s.memory, s.catalog.Expiries())
+}
 
 // Check returns the error with which Deploy would reject tables, or nil.
 func (s *Store) Check(tables ...Table) error {
@@ -89,6 +100,9 @@ func (s *Store) Revive(table, field string) {
 	s.next.Revive = append(s.next.Revive, schema.FieldName{Table: table, Path: field})
 }
 
+// Expire lets the next deploy add or shorten a table's expiry, as `placewell deploy --expire TABLE` does.
+func (s *Store) Expire(table string) { s.next.Expire = append(s.next.Expire, table) }
+
 // consent takes a deploy of the very tables that an earlier version had for a rollback.
 func (s *Store) consent(tables []Table) schema.Consent {
 	consent := s.next
@@ -110,6 +124,7 @@ func (s *Store) deploy(tables []Table, consent schema.Consent) *Version {
 	s.t.Cleanup(session.Close)
 	version := &Version{context.WithValue(s.t.Context(), table.SessionKey{}, session), session, slices.Clone(tables)}
 	s.versions = append(s.versions, version)
+	s.restartExpiry()
 	return version
 }
 
@@ -131,6 +146,7 @@ func (s *Store) Drain() {
 	if s.serving() > 1 {
 		s.must(s.memory.RaiseFloor(s.t.Context(), s.serving()))
 		s.catalog.Gone(s.serving() - 1)
+		s.restartExpiry()
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/placewell/placewell/internal/agent"
 	"github.com/placewell/placewell/internal/agent/decl"
@@ -23,6 +24,7 @@ import (
 	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/memory"
+	"github.com/placewell/placewell/internal/store/walk"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -67,8 +69,9 @@ type Box struct {
 	servers []*rpc.Server
 	conns   []*rpc.Conn
 	// holders lists, for each module, the processes that are sent its calls.
-	holders atomic.Pointer[[][]int]
-	changed chan struct{}
+	holders    atomic.Pointer[[][]int]
+	changed    chan struct{}
+	stopExpiry func()
 
 	moving sync.Mutex
 	layout Layout
@@ -79,6 +82,7 @@ func Start(ctx context.Context, config Config, layout Layout) (*Box, error) {
 	b := &Box{config: config, layout: layout, changed: make(chan struct{}, 1)}
 	b.route(layout)
 	store := cmp.Or[kv.Store](config.Store, memory.New())
+	b.stopExpiry = walk.StartExpiries(store, expiriesOf(&config.Program.Description))
 	b.Gateway = gateway.New(gateway.Config{Store: store})
 	var err error
 	for i := range layout {
@@ -102,6 +106,16 @@ func Start(ctx context.Context, config Config, layout Layout) (*Box, error) {
 	}
 	b.Gateway.SetRights(lease.Rights{Until: forever, Newer: lease.Window{Version: version, Until: forever}})
 	return b, nil
+}
+
+func expiriesOf(program *control.Program) map[string]time.Duration {
+	keepFor := map[string]time.Duration{}
+	for _, t := range program.Tables {
+		if t.KeepFor > 0 {
+			keepFor[t.Name] = t.KeepFor
+		}
+	}
+	return keepFor
 }
 
 func (b *Box) addProcess(ctx context.Context, index int, store kv.Store) error {
@@ -185,6 +199,7 @@ func (b *Box) Close() {
 	b.moving.Lock()
 	defer b.moving.Unlock()
 	b.Drain()
+	b.stopExpiry()
 	b.Gateway.Close()
 	for _, server := range b.servers {
 		server.Close()

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/cluster/schema"
@@ -25,6 +27,8 @@ type Options struct {
 	Number uint64
 	// From converts from ever older forms.
 	From []Conversion
+	// KeepFor, if set, is how long a record is kept after its last write.
+	KeepFor *time.Duration
 	// Private keeps the table out of Declared.
 	Private bool
 }
@@ -66,7 +70,7 @@ func Declare(name string, t reflect.Type, options Options) *Declaration {
 	if !validName.MatchString(name) {
 		d.err = errBadName
 	} else {
-		d.err = d.addForms(t, options)
+		d.err = cmp.Or(d.addForms(t, options), d.setExpiry(options.KeepFor))
 	}
 	if !options.Private {
 		registry.Lock()
@@ -74,6 +78,17 @@ func Declare(name string, t reflect.Type, options Options) *Declaration {
 		registry.tables = append(registry.tables, d)
 	}
 	return d
+}
+
+func (d *Declaration) setExpiry(keepFor *time.Duration) error {
+	if keepFor == nil {
+		return nil
+	}
+	if *keepFor < time.Second || *keepFor > kv.MaxExpiry {
+		return fmt.Errorf("state.KeepFor takes from a second to ten years, and not %v", *keepFor)
+	}
+	d.schema.KeepFor = *keepFor
+	return nil
 }
 
 func (d *Declaration) addForms(t reflect.Type, options Options) error {
@@ -93,6 +108,8 @@ func (d *Declaration) addForms(t reflect.Type, options Options) error {
 		case c.Options.Number >= options.Number:
 			return fmt.Errorf("%s is converted from %s, so it needs a higher number; add state.Number(%d) to its options, "+
 				"or delete the state.From if it only adds or removes fields, or if v0.6.0 has swept the table", t, c.Old, c.Options.Number+1)
+		case c.Options.KeepFor != nil:
+			return errors.New("state.KeepFor is an option of the table, and not of state.From")
 		case c.Up == nil:
 			return fmt.Errorf("the conversion from %s to %s is nil", c.Old, t)
 		case len(d.forms) == maxForms:
@@ -134,6 +151,8 @@ func Describe(tables []Any) ([]schema.Table, error) {
 			problems = append(problems, fmt.Errorf("table %q: %w", d.schema.Name, d.err))
 		case !found:
 			described = slices.Insert(described, i, d.schema)
+		case described[i].KeepFor != d.schema.KeepFor:
+			problems = append(problems, fmt.Errorf("table %q is declared twice, with a different state.KeepFor", d.schema.Name))
 		case !described[i].Equal(d.schema):
 			problems = append(problems, fmt.Errorf("table %q is declared twice, differently: as %s and as %s",
 				d.schema.Name, described[i].Forms[0].Label, d.forms[0].Label))

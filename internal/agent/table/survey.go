@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/walk"
 )
 
 // IsName reports whether a space of the store can be a table.
@@ -18,12 +20,18 @@ func IsName(space string) bool { return validName.MatchString(space) }
 func Survey(ctx context.Context, store kv.Store, name string) (sets [][]schema.Form, err error) {
 	var seen [][]form
 	sameName := func(a, b form) bool { return a.hash == b.hash && a.number == b.number && a.stale == b.stale }
-	err = store.Scan(ctx, name, func(_ string, record kv.Record) error {
-		forms, err := parseRecord(record.Value)
-		if err == nil && !slices.ContainsFunc(seen, func(other []form) bool { return slices.EqualFunc(forms, other, sameName) }) {
-			seen = append(seen, forms)
+	var mu sync.Mutex
+	err = walk.All(ctx, store, name, func(ctx context.Context, from kv.Listing, _ int) (kv.Listing, bool, error) {
+		page, err := store.List(ctx, from)
+		mu.Lock()
+		defer mu.Unlock()
+		for _, e := range page.Entries {
+			forms, err := parseRecord(e.Value)
+			if err == nil && !slices.ContainsFunc(seen, func(other []form) bool { return slices.EqualFunc(forms, other, sameName) }) {
+				seen = append(seen, forms)
+			}
 		}
-		return nil
+		return page.Next, false, err
 	})
 	if err != nil {
 		return nil, fmt.Errorf("reading table %q: %w", name, err)

@@ -2,26 +2,26 @@ package table
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
+	"sync"
 
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/walk"
 )
 
-// sweepWidth bounds a sweep's writes under way, and so its share of the store.
-const sweepWidth = 16
+// choreBytes is about the most that a sweep sends at once. A conversion may make a page much larger.
+const choreBytes = 512 << 10
 
 // ErrBadRecord marks a sweep that met a record which the program cannot rewrite. Another try will fail alike.
 var ErrBadRecord = errors.New("the record cannot be converted")
 
 // Sweep brings each record of the named table to the schema that this version writes, and takes
-// the erased fields out of it. It can be repeated, and does nothing twice. A record that cannot be
+// the erased fields out of it. It goes on from where an earlier call stopped. A record that cannot be
 // rewritten fails the sweep, but does not hold up the others.
 func (s *Session) Sweep(ctx context.Context, name string) error {
 	i := slices.IndexFunc(s.config.Tables, func(t Any) bool { return t.declaration().schema.Name == name })
@@ -29,38 +29,84 @@ func (s *Session) Sweep(ctx context.Context, name string) error {
 		return fmt.Errorf("sweeping table %q: this program does not declare it", name)
 	}
 	d := s.config.Tables[i].declaration()
-	var group errgroup.Group
-	var failed atomic.Int64
-	group.SetLimit(sweepWidth)
-	rewrite := func(old []byte) ([]byte, error) {
-		next, err := guard(func(old []byte) ([]byte, error) { return d.rewrite(old, s.use(d)) }, old)
-		if err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrBadRecord, err)
-		}
-		return next, nil
+	w := &sweep{session: s, table: d}
+	task := walk.Task{Name: "sweep", Space: name, Round: cmp.Or(s.use(d).Since, s.version.Load()), Version: s.version.Load()}
+	err := walk.Resume(ctx, s.config.Store, task, w.step)
+	if w.first != nil {
+		return fmt.Errorf("sweeping: %d records were not rewritten, the first in %w", w.bad, w.first)
 	}
-	scanErr := s.config.Store.Scan(ctx, name, func(key string, record kv.Record) error {
-		if next, err := rewrite(record.Value); err == nil && bytes.Equal(next, record.Value) {
-			return nil
-		}
-		record.Value = slices.Clone(record.Value)
-		s.learn(d.key(key), record)
-		group.Go(func() error {
-			err := s.submit(d.key(key), &update{ctx: ctx, edit: rewrite})
-			if err != nil {
-				failed.Add(1)
-			}
-			return d.fail(ctx, key, err)
-		})
-		return s.admit(ctx, true)
-	})
-	if err := group.Wait(); err != nil {
-		return fmt.Errorf("sweeping: %d records were not rewritten, the first in %w", failed.Load(), err)
-	}
-	if scanErr != nil {
-		return fmt.Errorf("sweeping table %q: %w", name, scanErr)
+	if err != nil {
+		return fmt.Errorf("sweeping table %q: %w", name, err)
 	}
 	return nil
+}
+
+type sweep struct {
+	session *Session
+	table   *Declaration
+
+	mu    sync.Mutex
+	bad   int
+	first error
+}
+
+// step is a walk.Step.
+func (w *sweep) step(ctx context.Context, from kv.Listing, end int) (next kv.Listing, unfinished bool, err error) {
+	page, err := w.session.config.Store.List(ctx, from)
+	entries := slices.DeleteFunc(page.Entries, func(e kv.Entry) bool { return page.Key(e).Slot() >= end })
+	for len(entries) > 0 && err == nil {
+		var changed []kv.Entry
+		for size := 0; len(entries) > 0 && size < choreBytes; entries = entries[1:] {
+			e := entries[0]
+			value, converted := w.convert(e)
+			unfinished = unfinished || !converted
+			if converted && !bytes.Equal(value, e.Value) {
+				e.Value = value
+				changed, size = append(changed, e), size+len(value)
+			}
+		}
+		var overtaken []kv.Entry
+		overtaken, err = w.write(ctx, changed)
+		entries = append(entries, overtaken...)
+	}
+	return page.Next, unfinished, err
+}
+
+// convert returns a record's new value, or counts it as bad.
+func (w *sweep) convert(e kv.Entry) (value []byte, converted bool) {
+	value, err := guard(func(old []byte) ([]byte, error) { return w.table.rewrite(old, w.session.use(w.table)) }, e.Value)
+	if err == nil {
+		err = (&kv.Write{Key: w.table.key(e.Name), Value: value}).Validate()
+	}
+	if err != nil {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.bad++
+		w.first = cmp.Or(w.first, w.table.describe(e.Name, fmt.Errorf("%w: %w", ErrBadRecord, err)))
+	}
+	return value, err == nil
+}
+
+// write returns the records that have changed since they were read, as they are now.
+func (w *sweep) write(ctx context.Context, changed []kv.Entry) (overtaken []kv.Entry, _ error) {
+	if err := w.session.admit(ctx, true); err != nil || len(changed) == 0 {
+		return nil, err
+	}
+	store, first := w.session.config.Store, w.table.key(changed[0].Name)
+	page := kv.Page{Next: kv.Listing{From: first, Slot: first.Slot()}, Entries: changed}
+	left, err := store.Tend(ctx, kv.Chore{Version: w.session.version.Load(), Page: page})
+	if err != nil {
+		return nil, err
+	}
+	for _, e := range left.Entries {
+		if e.Record, err = store.Get(ctx, w.table.key(e.Name)); err != nil {
+			return nil, err
+		}
+		if e.Revision != 0 {
+			overtaken = append(overtaken, e)
+		}
+	}
+	return overtaken, nil
 }
 
 // rewrite is the edit of a sweep. It returns old itself if that needs none.

@@ -3,6 +3,7 @@ package schema
 import (
 	"maps"
 	"slices"
+	"time"
 )
 
 // maxWindows bounds the gone versions that can be rolled back to.
@@ -26,6 +27,8 @@ type Release struct {
 	// Uses has an entry for each table that is not hashed.
 	Uses     map[string]Use `cbor:",omitempty"`
 	Rollback bool           `cbor:",omitempty"`
+	// Expiries has each table's History.KeepFor from the version's cut on.
+	Expiries map[string]time.Duration `cbor:",omitempty"`
 }
 
 // Catalog knows what the store may hold and who may want to read it. The zero
@@ -92,7 +95,12 @@ func (c *Catalog) admit(version uint64, tables []Table, consent Consent) {
 	r := Release{Version: version, Phase: Admitted, Tables: tables, Rollback: consent.Rollback}
 	for _, t := range tables {
 		if !t.Hashed() {
-			put(&r.Uses, t.Name, c.use(t, consent))
+			use := c.use(t, consent)
+			use.Since = c.since(version, t, use)
+			put(&r.Uses, t.Name, use)
+		}
+		if keepFor := c.expiry(t, consent); keepFor > 0 {
+			put(&r.Expiries, t.Name, keepFor)
 		}
 	}
 	c.Releases = append(c.Releases, r)
@@ -126,6 +134,7 @@ func (c *Catalog) Cut(version uint64) {
 		}
 	}
 	c.noteCopies(*r)
+	c.noteExpiries(*r)
 }
 
 // Gone records that the store refuses the writes of version and all before it.

@@ -26,6 +26,8 @@ type Consent struct {
 	Rollback bool
 	// Erase names removed fields to forget, and Revive those whose old values are wanted back.
 	Erase, Revive []FieldName
+	// Expire names the tables whose records may be deleted sooner than before.
+	Expire []string
 	// At is when the version is admitted.
 	At time.Time
 }
@@ -50,7 +52,7 @@ func (c *Catalog) Check(tables []Table, consent Consent) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(checkSize(tables), c.checkNames(tables, consent), c.checkCopies(tables, consent.Erase))
+	return cmp.Or(checkSize(tables), c.checkNames(tables, consent), c.checkCopies(tables, consent.Erase), c.checkExpiries(tables, consent))
 }
 
 // CheckReads is the part of Check that a survey of the records can turn against a version which has been admitted.

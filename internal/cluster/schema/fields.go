@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 )
 
 // Field is one field of a schema, or with an empty Path the whole value.
@@ -94,6 +95,8 @@ type History struct {
 	Swept    uint64    `cbor:",omitempty"`
 	// Resweep is set if a restore may have brought back erased values. No program sees them, but an export would.
 	Resweep bool `cbor:",omitempty"`
+	// KeepFor is the expiry that is in force, or 0.
+	KeepFor time.Duration `cbor:",omitempty"`
 }
 
 // erasing reports whether a field has been erased, and some record may still hold it.

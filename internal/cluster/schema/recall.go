@@ -39,6 +39,7 @@ func (h History) joined(theirs History) History {
 	}
 	slices.SortStableFunc(joined.Erasures, func(a, b Erasure) int { return cmp.Compare(a.Stamp, b.Stamp) })
 	joined.Resweep = len(joined.Erasures) > 0
+	joined.KeepFor = longer(h.KeepFor, theirs.KeepFor)
 
 	for _, number := range slices.AppendSeq(slices.Collect(maps.Keys(h.Fields)), maps.Keys(theirs.Fields)) {
 		ours, copied := h.surviving(number, theirs.Erasures), theirs.surviving(number, h.Erasures)

@@ -58,6 +58,8 @@ type Table struct {
 	Forms []Form
 	// Writable is how many of the first Forms it can write: at least 1.
 	Writable int
+	// KeepFor is how long it asks for a record to be kept after its last write, or 0 for ever.
+	KeepFor time.Duration `cbor:",omitempty" json:",omitempty"`
 }
 
 // Policy tells the processes of one version how to use the tables.

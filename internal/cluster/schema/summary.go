@@ -3,6 +3,7 @@ package schema
 import (
 	"maps"
 	"slices"
+	"time"
 )
 
 // A Summary tells an operator where one table stands.
@@ -17,6 +18,8 @@ type Summary struct {
 	Due bool `json:"due"`
 	// Sweeping is set while the serving version rewrites records.
 	Sweeping bool `json:"sweeping"`
+	// KeepFor is the expiry that is in force, or 0.
+	KeepFor time.Duration `json:"keep_for_ns,omitempty"`
 	// Carried lists the fields that records may hold, and that the last declaration lacks.
 	Carried []string `json:"carried,omitempty"`
 	// Numbers is as in History.
@@ -30,6 +33,7 @@ func (c *Catalog) Summaries(serving uint64) []Summary {
 	for _, name := range slices.Sorted(maps.Keys(c.Held)) {
 		t, declared := c.last(name)
 		s := Summary{Name: name, Sweeping: slices.Contains(sweeps, name), Numbers: c.Histories[name].Numbers}
+		s.KeepFor = c.Histories[name].KeepFor
 		for _, set := range c.Held[name] {
 			s.Stored = append(s.Stored, labels(set))
 			s.Mixed = s.Mixed || !declared || c.place(t, set[0]) != 0

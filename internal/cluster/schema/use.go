@@ -15,6 +15,8 @@ type Use struct {
 	// Numbers and Erasures are as in History.
 	Numbers  map[ID]uint64 `cbor:",omitempty"`
 	Erasures []Erasure     `cbor:",omitempty"`
+	// Since is a version from which on all have written alike. So one's sweep may go on where another's stopped.
+	Since uint64 `cbor:",omitempty"`
 }
 
 // Erased returns the stamp of the latest erasure, or 0.
@@ -125,6 +127,20 @@ func (c *Catalog) erasures(t Table, consent Consent) (erasures []Erasure) {
 		}
 	}
 	return erasures
+}
+
+// since returns Use.Since for a version that is admitted now.
+func (c *Catalog) since(version uint64, t Table, use Use) uint64 {
+	if len(c.Releases) == 0 {
+		return version
+	}
+	last := c.Releases[len(c.Releases)-1]
+	before, _ := last.table(t.Name)
+	used := last.Uses[t.Name]
+	if last.Phase == Writing && used.Since != 0 && used.stored(before).ID == use.stored(t).ID && used.Erased() == use.Erased() {
+		return used.Since
+	}
+	return version
 }
 
 // outdates reports whether a sweep by use would rewrite a record whose current forms are set.

@@ -85,8 +85,9 @@ type Deploy struct {
 	KeepSettings bool
 	// AllowBreaking consents to a change of schema that cannot be converted back.
 	AllowBreaking bool
-	// Erase and Revive are as in schema.Consent.
+	// Erase, Revive and Expire are as in schema.Consent.
 	Erase, Revive []schema.FieldName `cbor:",omitempty"`
+	Expire        []string           `cbor:",omitempty"`
 	// DryRun makes every check, and starts nothing.
 	DryRun bool
 	// Urgent starts the version, and cuts to it, even if the fleet is overloaded.

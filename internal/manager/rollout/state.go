@@ -65,8 +65,9 @@ type Request struct {
 	Build         Build
 	Rollback      bool
 	AllowBreaking bool
-	// Erase and Revive are as in schema.Consent.
+	// Erase, Revive and Expire are as in schema.Consent.
 	Erase, Revive []schema.FieldName `cbor:",omitempty"`
+	Expire        []string           `cbor:",omitempty"`
 	// KeepSettings gives the build the settings that serve when its turn comes.
 	KeepSettings bool
 	// Urgent starts green, and cuts to it, even if the fleet is overloaded.
@@ -85,7 +86,7 @@ type Request struct {
 // consent takes the build that starts again after a restore for a rollback, so that it removes no field.
 func (s *State) consent(r Request, wall time.Time) schema.Consent {
 	again := s.Restored && r.Build.Origin != 0 && r.Build.Origin == s.Serving.Build.Origin
-	return schema.Consent{Breaking: r.AllowBreaking, Rollback: r.Rollback || again, Erase: r.Erase, Revive: r.Revive, At: wall}
+	return schema.Consent{Breaking: r.AllowBreaking, Rollback: r.Rollback || again, Erase: r.Erase, Revive: r.Revive, Expire: r.Expire, At: wall}
 }
 
 // IsUrgent reports whether the active rollout must not wait for room. After a Restart nothing serves,

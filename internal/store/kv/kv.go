@@ -95,6 +95,12 @@ type Store interface {
 	Scan(ctx context.Context, space string, visit func(name string, r Record) error) error
 	// ScanAfter is the part of a Scan that follows a key, whether or not that has a record.
 	ScanAfter(ctx context.Context, after Key, visit func(name string, r Record) error) error
+	// List reads one page of a Scan, which may be empty before the end.
+	List(ctx context.Context, from Listing) (Page, error)
+	// Tend does a chore. After an error, any part of it may have been done.
+	Tend(ctx context.Context, chore Chore) (Page, error)
+	// Map returns the latest map that is known, or nil.
+	Map() *Map
 }
 
 // Validate reports whether k is within the limits.

@@ -131,25 +131,33 @@ func (c *Client) scan(ctx context.Context, from Listing, visit func(name string,
 // pages walks the slots in order and reads each from its owner of the moment,
 // so it meets every record once even while slots move.
 func (c *Client) pages(ctx context.Context, from Listing, visit func(*Page) error) error {
-	page := Page{Next: from}
-	if err := (Key{Space: from.From.Space}).Validate(); err != nil {
-		return err
-	}
-	for page.Next.Slot < Slots {
-		first := page.Next.Slot
-		answer, err := c.list(ctx, page.Next)
+	for from.Slot < Slots {
+		page, err := c.List(ctx, from)
+		if err == nil {
+			err = visit(&page)
+		}
 		if err != nil {
 			return err
 		}
-		if err := page.Parse(answer.Value); err != nil {
-			return outcome.Refused("store: reading a page: %w", err)
-		}
-		page.keepToOwner(first, c.routes.Load().owner)
-		if err := visit(&page); err != nil {
-			return err
-		}
+		from = page.Next
 	}
 	return nil
+}
+
+// List implements Store.
+func (c *Client) List(ctx context.Context, from Listing) (page Page, _ error) {
+	if err := (Key{Space: from.From.Space}).Validate(); err != nil {
+		return page, err
+	}
+	answer, err := c.list(ctx, from)
+	if err != nil {
+		return page, err
+	}
+	if err := page.Parse(answer.Value); err != nil {
+		return page, outcome.Refused("store: reading a page: %w", err)
+	}
+	page.keepToOwner(from.Slot, c.routes.Load().owner)
+	return page, nil
 }
 
 // keepToOwner ends a page that began at the slot first where the map's owner changes.

@@ -48,6 +48,7 @@ func (s *Store) run(work func(*shard.Batch)) (freed <-chan struct{}, _ error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	b := shard.NewBatch(s.rows, nil)
+	b.SetWallClock(kv.InstantOf(time.Now()))
 	work(b)
 	changes, _, err := b.Finish()
 	if err != nil {
@@ -145,26 +146,52 @@ func (s *Store) ScanAfter(ctx context.Context, after kv.Key, visit func(name str
 }
 
 func (s *Store) scan(ctx context.Context, from kv.Listing, visit func(name string, r kv.Record) error) error {
-	for page := (kv.Page{Next: from}); page.Next.Slot < kv.Slots; {
-		if err := cmp.Or(kv.Key{Space: from.From.Space}.Validate(), expired(ctx)); err != nil {
+	for from.Slot < kv.Slots {
+		page, err := s.List(ctx, from)
+		for i := 0; i < len(page.Entries) && err == nil; i++ {
+			err = visit(page.Entries[i].Name, page.Entries[i].Record)
+		}
+		if err != nil {
 			return err
 		}
-		var locked []kv.Key
-		if _, err := s.run(func(b *shard.Batch) {
-			page = b.Page(page.Next, kv.Slots)
-			locked = b.Locked
-		}); err != nil {
-			return err
-		}
-		if err := page.Reread(locked, func(key kv.Key) (kv.Record, error) { return s.Get(ctx, key) }); err != nil {
-			return err
-		}
-		for _, e := range page.Entries {
-			e.Value = bytes.Clone(e.Value)
-			if err := visit(e.Name, e.Record); err != nil {
-				return err
-			}
-		}
+		from = page.Next
 	}
 	return nil
 }
+
+// List implements kv.Store.
+func (s *Store) List(ctx context.Context, from kv.Listing) (page kv.Page, _ error) {
+	if err := cmp.Or(kv.Key{Space: from.From.Space}.Validate(), expired(ctx)); err != nil {
+		return page, err
+	}
+	var locked []kv.Key
+	_, err := s.run(func(b *shard.Batch) {
+		page = b.Page(from, kv.Slots)
+		locked = b.Locked
+	})
+	if err == nil {
+		err = page.Reread(locked, func(key kv.Key) (kv.Record, error) { return s.Get(ctx, key) })
+	}
+	for i, e := range page.Entries {
+		page.Entries[i].Value = bytes.Clone(e.Value)
+	}
+	return page, err
+}
+
+// Tend implements kv.Store.
+func (s *Store) Tend(ctx context.Context, chore kv.Chore) (kv.Page, error) {
+	page, answer := chore.Page, kv.Answer{}
+	if err := expired(ctx); err != nil {
+		return page, err
+	}
+	_, err := s.run(func(b *shard.Batch) {
+		if chore.KeepFor > 0 {
+			page, _ = b.Expiring(&chore)
+		}
+		page.Entries, answer = b.Tend(&chore, page.Entries)
+	})
+	return page, cmp.Or(err, answer.Status.Err())
+}
+
+// Map implements kv.Store.
+func (s *Store) Map() *kv.Map { return nil }

@@ -35,6 +35,8 @@ type Batch struct {
 	ids      int // how many nextID has given
 	// The batch drops the rows with dropFrom <= key < dropTo.
 	dropFrom, dropTo string
+	// elapsed is the time that was seen to pass since the last batch, and wall the time since 1970, or 0.
+	elapsed, wall time.Duration
 
 	// Transacted says that the batch has had a step of a transaction or on a counter.
 	Transacted bool
@@ -54,9 +56,11 @@ func NewBatch(txn engine.Txn, writes []*kv.Request) *Batch {
 	reading := b.reading
 	b.paceRevisions(reading)
 	if reading.Exact {
-		b.head.now += reading.Time - b.head.reading.Time
+		b.elapsed = reading.Time - b.head.reading.Time
+		b.advance(b.elapsed)
 	} else if reading.Clock == b.head.reading.Clock {
-		b.advance(surely(min(max(reading.Time-b.head.reading.Time, 0), maxStep)))
+		b.elapsed = min(max(reading.Time-b.head.reading.Time, 0), maxStep)
+		b.advance(surely(b.elapsed))
 	}
 	b.head.reading = reading
 	b.After(b.head.instant)
@@ -152,7 +156,11 @@ func lost(r *kv.Request, to kv.Record) kv.Answer {
 // into a tail. Tails are in order of time, so an engine appends them, drops them
 // wholesale without reading them, and has only small rows to keep sorted.
 func (b *Batch) put(key string, old stored, r kv.Record, e kv.Expiry) {
-	b.putWith(key, old, r, e, parts{})
+	var dated parts
+	if e == (kv.Expiry{}) {
+		dated.date = b.today()
+	}
+	b.putWith(key, old, r, e, dated)
 }
 
 func (b *Batch) putWith(key string, old stored, r kv.Record, e kv.Expiry, more parts) {
@@ -183,7 +191,7 @@ func (b *Batch) Finish() (changes engine.Changes, idle bool, err error) {
 	b.saveSessions()
 	b.saveAlarms()
 	b.skipIfInherited()
-	idle = len(b.changed) == 0 && !b.Giving() && b.head.nextAlarm == "" && !b.head.hasTails()
+	idle = len(b.changed) == 0 && !b.Giving() && b.head.nextAlarm == "" && !b.head.hasTails() && b.head.calendar.date == 0
 	changes.Format = b.head.format
 	b.dropTails()
 	changes.DropFrom, changes.DropTo = b.dropFrom, b.dropTo

@@ -96,7 +96,7 @@ func (b *Batch) intend(r *kv.Request) kv.Answer {
 	default:
 		var next stored
 		if !r.Delete {
-			next = stored{revision: b.nextID(), value: r.Value}
+			next = stored{revision: b.nextID(), value: r.Value, parts: parts{date: b.today()}}
 		}
 		l.next, answer.Record = next.encode(), kv.Record{Revision: next.revision}
 	}

@@ -114,7 +114,8 @@ type head struct {
 	// used is set by the first write of a client.
 	used bool
 	// instant is that of the commit which wrote the row.
-	instant kv.Instant
+	instant  kv.Instant
+	calendar calendar
 }
 
 func (h *head) hasTails() bool { return h.tailsTo != 0 && h.tailsFrom <= h.tailsTo }
@@ -127,7 +128,7 @@ func (h *head) append(buf []byte) []byte {
 		h.tailsFrom, h.tailsTo, field.Flags(h.used))
 	buf = field.AppendBytes(buf, h.nextAlarm)
 	if h.instant != 0 {
-		buf = field.AppendUints(buf, uint64(h.instant))
+		buf = field.AppendUints(buf, uint64(h.instant), uint64(h.calendar.date), uint64(h.calendar.behind))
 	}
 	return buf
 }
@@ -149,6 +150,7 @@ func (h *head) parse(b []byte) error {
 	h.nextAlarm = string(in.Bytes())
 	if in.More() {
 		h.instant = kv.Instant(in.Uint())
+		h.calendar = calendar{time.Duration(in.Uint()), time.Duration(in.Uint())}
 	}
 	return in.End()
 }

@@ -95,6 +95,7 @@ func (b *Batch) Take(page kv.Transfer) (kv.Progress, error) {
 	if expiring && page.Time < in.aged(ceil(b.head.now)) {
 		in.read, in.arrived = page.Time, ceil(b.head.now)
 	}
+	b.today() // It starts the calendar of a new shard.
 	in.cursor = page.To
 	b.saveIncoming(page.Move.Giver, in)
 	progress = kv.Progress{Cursor: in.cursor, Taken: true, Aged: in.aged(b.now())}

@@ -1,0 +1,59 @@
+package manager
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/notice"
+	"github.com/placewell/placewell/internal/store/walk"
+)
+
+// expire has the shards delete the records that are due, while this manager leads.
+func (s *stores) expire() {
+	var walks sync.WaitGroup
+	defer walks.Wait()
+	running := map[walk.Expiry]context.CancelFunc{}
+	for leading := s.leaderState.ctx; sleep.For(leading, lookEvery); {
+		wanted := s.expiries()
+		for e, stop := range running {
+			if !slices.Contains(wanted, e) {
+				stop()
+				delete(running, e)
+			}
+		}
+		for _, e := range wanted {
+			if running[e] == nil {
+				ctx, stop := context.WithCancel(leading)
+				running[e] = stop
+				walks.Go(func() { s.runExpiry(ctx, e) })
+			}
+		}
+	}
+}
+
+// expiries returns none while restored managers may have forgotten that one was made longer.
+// Each names the serving version, so the shards refuse it if they have seen a later one serve alone.
+func (s *stores) expiries() (expiries []walk.Expiry) {
+	state := s.leaderState.state()
+	if state.Restored || s.shards.Load() == nil {
+		return nil
+	}
+	for table, keepFor := range state.Data.Expiries() {
+		expiries = append(expiries, walk.Expiry{Table: table, KeepFor: keepFor, Version: state.Serving.Version})
+	}
+	return expiries
+}
+
+func (s *stores) runExpiry(ctx context.Context, e walk.Expiry) {
+	board, subject := &s.leaderState.notices, notice.Subject{Kind: "expiry_failing", Job: "expiry of " + e.Table}
+	defer board.Clear(subject)
+	e.Run(ctx, s.client, func(err error) {
+		if err == nil {
+			board.Clear(subject)
+		} else {
+			board.Raise(subject, "old records stay in the table; "+err.Error())
+		}
+	})
+}

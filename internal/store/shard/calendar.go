@@ -1,0 +1,62 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+const (
+	// The calendar gains at most 1 part in calendarGain on the time that is seen to pass.
+	calendarGain = 100
+	// believedAfter is how long the wall clock must stay ahead before the calendar jumps to it.
+	believedAfter = 7 * 24 * time.Hour
+)
+
+// A calendar is the shard's own idea of the date, by which records expire. It counts time as it passes and
+// follows the wall clock only slowly, so a clock that is set forward deletes nothing early. It never goes
+// back, so a clock that is set back does not make new records look old.
+type calendar struct {
+	// date is since 1970. It is 0 until the shard has a record.
+	date time.Duration
+	// behind is how long the wall clock has been ahead.
+	behind time.Duration
+}
+
+// SetWallClock gives the batch the time of day, or 0 if that is not known.
+func (b *Batch) SetWallClock(wall kv.Instant) {
+	b.After(wall)
+	if b.head.format < generationFormat {
+		return
+	}
+	b.wall = time.Duration(wall) * time.Microsecond
+	c := &b.head.calendar
+	if c.date == 0 {
+		return
+	}
+	c.date += b.elapsed
+	ahead, gain := b.wall-c.date, b.elapsed/calendarGain
+	if ahead > gain && c.behind < believedAfter {
+		c.date, c.behind = c.date+gain, c.behind+b.elapsed
+	} else {
+		c.date, c.behind = max(c.date, b.wall), 0
+	}
+}
+
+// today returns the date for a record that is written now, or 0 if the time is not known. A chore dates such a record later.
+func (b *Batch) today() uint64 {
+	if b.wall == 0 {
+		return 0
+	}
+	if b.head.calendar.date == 0 {
+		b.head.calendar.date = b.wall
+	}
+	return uint64((max(b.wall, b.head.calendar.date) + time.Second - 1) / time.Second)
+}
+
+// needsExpiry reports whether a record is due, or has no date yet. One that is locked waits for the next pass.
+func (v *View) needsExpiry(s stored, chore *kv.Chore) bool {
+	now := min(v.head.calendar.date, time.Duration(chore.Now)*time.Microsecond)
+	due := s.date == 0 || time.Duration(s.date)*time.Second <= now-chore.KeepFor
+	return due && s.revision != 0 && s.intent == nil && !s.expires()
+}

@@ -1,0 +1,86 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+const day = 24 * time.Hour
+
+// A dated shard has a wall clock that may be wrong.
+type dated struct {
+	*table
+	wrongBy time.Duration
+}
+
+func newDated(t *testing.T) *dated {
+	d := &dated{table: newTable(t, oneShard)}
+	d.reading.Exact = true
+	d.configure(kv.Settings{Format: kv.RowFormat})
+	return d
+}
+
+func (d *dated) wall() kv.Instant {
+	return kv.InstantOf(time.Unix(1_800_000_000, 0).Add(d.reading.Time + d.wrongBy))
+}
+
+func (d *dated) write(name string) {
+	d.run(func(b *Batch) {
+		b.SetWallClock(d.wall())
+		b.Swap(&kv.Request{Ticket: kv.Ticket{Client: uint64(kv.Slot(name))}, Write: kv.Write{Key: kv.Key{Space: "s", Name: name}}})
+	})
+}
+
+// daysKept returns how long a record of a table that keeps them for five days lasts from now, or 30.
+func (d *dated) daysKept(name string) (days int) {
+	for ; days < 30 && d.rows[recordKey(kv.Key{Space: "s", Name: name})] != nil; days++ {
+		d.reading.Time += day
+		chore := kv.Chore{KeepFor: 5 * day, Now: d.wall(), Page: kv.Page{Next: kv.Listing{From: kv.Key{Space: "s"}}}}
+		d.run(func(b *Batch) {
+			b.SetWallClock(d.wall())
+			page, _ := b.Expiring(&chore)
+			b.Tend(&chore, page.Entries)
+		})
+	}
+	return days
+}
+
+func TestAWrongClockDeletesNoRecordEarly(t *testing.T) {
+	t.Parallel()
+	const year = 365 * day
+	for name, c := range map[string]struct{ atWrite, afterwards time.Duration }{
+		"right": {}, "set forward": {0, year}, "set back for the write": {-year, 0},
+	} {
+		d := newDated(t)
+		d.write("first")
+		d.wrongBy = c.atWrite
+		d.write("k")
+		d.wrongBy = c.afterwards
+		if days := d.daysKept("k"); days != 5 {
+			t.Errorf("with every clock %s, it was kept for %d days", name, days)
+		}
+	}
+}
+
+func TestAShardThatWasDownForLongComesToBelieveTheDate(t *testing.T) {
+	t.Parallel()
+	d := newDated(t)
+	d.write("first")
+	d.wrongBy = 100 * day
+	d.write("k")
+	if days := d.daysKept("k"); days != 8 {
+		t.Errorf("it was kept for %d days", days)
+	}
+}
+
+func TestExpiryDatesAnOldRecordAndSparesALockedOne(t *testing.T) {
+	t.Parallel()
+	d := newDated(t)
+	d.rows[recordKey(kv.Key{Space: "s", Name: "undated"})] = (&stored{revision: 1}).encode()
+	d.rows[recordKey(kv.Key{Space: "s", Name: "locked"})] = (&stored{revision: 2, parts: parts{date: 1, intent: []byte{1}}}).encode()
+	if undated, locked := d.daysKept("undated"), d.daysKept("locked"); undated != 6 || locked != 30 {
+		t.Errorf("they were kept for %d and %d days", undated, locked)
+	}
+}

@@ -1,0 +1,53 @@
+package walk
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// An Expiry is a table's: the version that serves keeps its records for so long after their last write.
+type Expiry struct {
+	Table   string
+	KeepFor time.Duration
+	Version uint64
+}
+
+// Pass deletes every record that was due when the pass began.
+func (e Expiry) Pass(ctx context.Context, store kv.Store) error {
+	task := Task{Name: "expiry", Space: e.Table, Round: uint64(e.KeepFor), Version: e.Version}
+	return Resume(ctx, store, task, func(ctx context.Context, from kv.Listing, _ int) (kv.Listing, bool, error) {
+		page, err := store.Tend(ctx, kv.Chore{Version: e.Version, KeepFor: e.KeepFor, Now: kv.InstantOf(time.Now()), Page: kv.Page{Next: from}})
+		return page.Next, false, err
+	})
+}
+
+// Run makes passes until ctx ends, and reports how each one went.
+func (e Expiry) Run(ctx context.Context, store kv.Store, report func(error)) {
+	for rest := time.Second; sleep.For(ctx, rest); {
+		err := e.Pass(ctx, store)
+		rest = min(max(e.KeepFor/100, time.Second), 6*time.Hour)
+		if err != nil {
+			rest = min(rest, kv.RetryTimeout)
+		}
+		if ctx.Err() == nil {
+			report(err)
+		}
+	}
+}
+
+// StartExpiries runs the expiry of each table in a store that has no managers, until it is stopped.
+func StartExpiries(store kv.Store, keepFor map[string]time.Duration) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	for table, d := range keepFor {
+		running.Go(func() { Expiry{Table: table, KeepFor: d}.Run(ctx, store, func(error) {}) })
+	}
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
