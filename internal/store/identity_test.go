@@ -100,6 +100,7 @@ func TestAServerDoesNoWorkThatNamesAnotherShard(t *testing.T) {
 	listing := kv.Listing{From: write.Key}
 	requests := map[uint16][]byte{
 		kv.OpGet: write.Append(nil), kv.OpSwap: write.Append(nil), kv.OpSwapRelayed: write.Append(nil), kv.OpList: listing.Append(nil),
+		kv.OpTend: (&kv.Chore{KeepFor: 1, Page: kv.Page{Next: listing}}).Append(nil),
 	}
 	pool := kv.NewPool(c.dialer(pki.Admin, clientHost))
 	defer pool.Close()

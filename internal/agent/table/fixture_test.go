@@ -98,6 +98,32 @@ func (n *network) Swap(ctx context.Context, w kv.Write) (record kv.Record, won b
 	return record, won, err
 }
 
+// List gives short pages, so that a sweep makes many calls.
+func (n *network) List(ctx context.Context, from kv.Listing) (kv.Page, error) {
+	page, err := n.Store.List(ctx, from)
+	if len(page.Entries) > 2 {
+		page.Entries, page.Next = page.Entries[:2], kv.ListAfter(page.Key(page.Entries[1]))
+	}
+	return page, err
+}
+
+// Tend has the faults of Swap.
+func (n *network) Tend(ctx context.Context, chore kv.Chore) (left kv.Page, err error) {
+	there, back, fault := n.plan(&n.swaps)
+	time.Sleep(there)
+	switch fault {
+	case 1, 2:
+	case 3:
+		n.late.Go(func() { time.Sleep(5 * back); _, _ = n.Store.Tend(context.WithoutCancel(ctx), chore) })
+	default:
+		left, err = n.Store.Tend(ctx, chore)
+	}
+	if time.Sleep(back); fault != 0 {
+		return kv.Page{}, outcome.Refused("injected")
+	}
+	return left, err
+}
+
 // trips returns the gets and swaps since it was last called.
 func (n *network) trips() [2]int {
 	n.mu.Lock()

@@ -45,11 +45,7 @@ func (c *Chore) Parse(b []byte) error {
 
 // Tend implements Store.
 func (c *Client) Tend(ctx context.Context, chore Chore) (page Page, _ error) {
-	a, at := c.newAttempts(ctx), &chore.Page.Next
-	answer, err := c.atOwner(&a, at.Slot, func(l *link, epoch uint64) (Answer, error) {
-		at.Epoch = epoch
-		return l.ask(&a, OpTend, &at.Instant, chore.Append)
-	})
+	answer, err := c.run(ctx, &operation{listing: &chore.Page.Next, chore: &chore, op: OpTend, slot: chore.Page.Next.Slot})
 	if err != nil {
 		return page, err
 	}

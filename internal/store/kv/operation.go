@@ -29,8 +29,9 @@ type operation struct {
 	Request
 	op   uint16
 	slot int
-	// listing takes the place of the request for OpList.
+	// listing takes the place of the request for OpList. For OpTend it is a part of chore.
 	listing *Listing
+	chore   *Chore
 	// ticketed is set if the operation must not be applied twice.
 	ticketed bool
 
@@ -166,6 +167,9 @@ func (o *operation) encode(buf []byte) []byte {
 		return o.Append(buf)
 	}
 	o.listing.Epoch, o.listing.Instant = o.Epoch, o.Instant
+	if o.chore != nil {
+		return o.chore.Append(buf)
+	}
 	return o.listing.Append(buf)
 }
 

@@ -16,12 +16,16 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 type options struct {
 	workload, beside, engine, fault, cpus, profile string
 	rate, clients, size, cache, scans, shards      int
 	duration, every, trim, keep, wake              time.Duration
+	upkeep                                         string
+	fill                                           int
 	fair                                           bool
 }
 
@@ -34,6 +38,8 @@ func main() {
 	flag.StringVar(&o.engine, "engine", "embedded",
 		"embedded (three replicas) or postgres (two servers, a primary and a synchronous standby)")
 	flag.StringVar(&o.fault, "fault", "", "kill or pause the serving server half-way")
+	flag.IntVar(&o.fill, "fill", 0, "records to write before the run")
+	flag.StringVar(&o.upkeep, "upkeep", "", "a list of add, remove, sweep and expire, done in turn to the filled records after each second report")
 	flag.DurationVar(&o.wake, "wake", 0, "how long a pause lasts; by default, to the end")
 	flag.StringVar(&o.cpus, "cpus", "", "CPUs for the whole shard, as for taskset")
 	flag.StringVar(&o.profile, "profile", "", "directory for the servers' CPU profiles")
@@ -68,8 +74,8 @@ func measure(ctx context.Context, o options) (err error) {
 	if o.rate < 1 || o.clients < 1 || o.size < 1 || o.every <= 0 {
 		return errors.New("-rate, -clients, -size and -every must be positive")
 	}
-	if o.shards < 1 || o.shards > 1 && o.engine != "embedded" {
-		return errors.New("-shards must be positive, and 1 on PostgreSQL")
+	if o.shards < 1 {
+		return errors.New("-shards must be positive")
 	}
 	signals := map[string]syscall.Signal{"": 0, "kill": syscall.SIGKILL, "pause": syscall.SIGSTOP}
 	fault, known := signals[o.fault]
@@ -90,6 +96,9 @@ func measure(ctx context.Context, o options) (err error) {
 		defer client.Close()
 		l.stores = append(l.stores, client)
 	}
+	if err := l.fillTable(ctx); err != nil {
+		return err
+	}
 	if fault != 0 {
 		defer time.AfterFunc(o.duration/2, func() { s.signalServing(ctx, fault, o.wake) }).Stop()
 	}
@@ -107,17 +116,31 @@ func measure(ctx context.Context, o options) (err error) {
 	fmt.Println("    time      ops/s   p50 ms   p99 ms p99.9 ms   max ms errors  cores µs CPU/op switches/op packets/op max RSS MiB disk MiB")
 	first := s.usage()
 	var total histogram
-	for last, tick := first, time.Tick(o.every); ; {
+	upkeep := newUpkeep(s, o, l.stores[0].(*kv.Client))
+	last := first
+	period := func(label string) {
+		h, now := l.drain(), s.usage()
+		total.add(h)
+		report(label, h, last, now)
+		last = now
+	}
+	for tick := time.Tick(o.every); ; {
 		select {
 		case <-tick:
-			h, now := l.drain(), s.usage()
-			total.add(h)
-			report(now.at.Sub(first.at).Round(time.Second).String(), h, last, now)
-			last = now
+			if !upkeep.running {
+				period(time.Since(first.at).Round(time.Second).String())
+				upkeep.startIfDue(ctx)
+			}
+		case name := <-upkeep.ended:
+			upkeep.running = false
+			period(name)
 		case err := <-ended:
+			if upkeep.running {
+				period(<-upkeep.ended)
+			}
 			total.add(l.drain())
 			report("all", &total, first, s.usage())
-			return err
+			return errors.Join(err, upkeep.failed)
 		}
 	}
 }

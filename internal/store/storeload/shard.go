@@ -101,7 +101,8 @@ func (s *shard) addShard(ctx context.Context, o options) (err error) {
 		if err := s.startDatabases(o.cpus); err != nil {
 			return err
 		}
-		each.Postgres, count = s.databases[0].URL(s.databases[0].Address), 2
+		primary := s.databases[len(s.databases)-2]
+		each.Postgres, count = primary.URL(primary.Address), 2
 	} else if o.engine != "embedded" {
 		return fmt.Errorf("there is no engine %q", o.engine)
 	}
@@ -127,12 +128,17 @@ func (s *shard) addShard(ctx context.Context, o options) (err error) {
 	if s.shards, err = s.shards.Add(addresses); err != nil {
 		return err
 	}
+	return s.install(ctx)
+}
+
+// install does what the managers do with a moving map.
+func (s *shard) install(ctx context.Context) error {
 	manager := kv.NewClient(s.dialer, rand.Uint64())
 	defer manager.Close()
-	err = manager.Install(ctx, s.shards)
+	err := manager.Install(ctx, s.shards)
 	s.shards = s.shards.Settled()
 	manager.SetMap(s.shards)
-	for i := range s.shards.Shards {
+	for _, i := range s.shards.Present() {
 		err = errors.Join(err, manager.Configure(ctx, kv.Settings{Map: s.shards, Index: i, Format: kv.RowFormat}))
 	}
 	return err
