@@ -38,6 +38,9 @@ type Engine interface {
 type Row struct {
 	Key   string
 	Value []byte
+	// New, in Changes, may be set if the key had no row before the transaction. If the row
+	// is soon deleted again, as a lock is, an engine then need keep no trace of it.
+	New bool
 }
 
 // Reader reads one state. Values must not be changed, and may be kept.

@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/placewell/placewell/internal/store/engine"
@@ -27,9 +28,9 @@ const (
 type Batch struct {
 	*View
 	full     bool
-	changed  []string // keys, some more than once
-	size     int      // of the changes
-	counted  uint64   // head.revision, unless it was inherited from another clock or shard
+	changed  []engine.Row // some keys more than once
+	size     int          // of the changes
+	counted  uint64       // head.revision, unless it was inherited from another clock or shard
 	sessions map[uint64]*session
 	alarms   map[millis][]byte
 	ids      int // how many nextID has given
@@ -50,7 +51,7 @@ type Batch struct {
 // and deletes some of what has expired.
 func NewBatch(txn engine.Txn, writes []*kv.Request) *Batch {
 	b := &Batch{
-		View: NewView(txn, writes), full: txn.Full(), changed: make([]string, 0, 8+3*len(writes)),
+		View: NewView(txn, writes), full: txn.Full(), changed: make([]engine.Row, 0, 8+3*len(writes)),
 		sessions: map[uint64]*session{}, alarms: map[millis][]byte{},
 	}
 	reading := b.reading
@@ -77,7 +78,8 @@ func (b *Batch) Room() bool {
 }
 
 func (b *Batch) set(key string, value []byte) {
-	b.rows[key], b.changed = value, append(b.changed, key)
+	old, known := b.rows[key]
+	b.rows[key], b.changed = value, append(b.changed, engine.Row{Key: key, Value: value, New: known && old == nil})
 	b.size += len(key) + len(value) + 8
 	b.logChange(key)
 }
@@ -196,13 +198,23 @@ func (b *Batch) Finish() (changes engine.Changes, idle bool, err error) {
 	b.dropTails()
 	changes.DropFrom, changes.DropTo = b.dropFrom, b.dropTo
 	b.set(headKey, b.head.append(nil))
-	slices.Sort(b.changed)
-	changes.Rows = make([]engine.Row, 0, len(b.changed))
-	for _, key := range slices.Compact(b.changed) {
-		changes.Rows = append(changes.Rows, engine.Row{Key: key, Value: b.rows[key]})
-	}
+	changes.Rows = b.changedRows()
 	if b.err == nil && b.size > engine.MaxChanges {
 		b.err = fmt.Errorf("a batch of %d bytes is over the limit of %d", b.size, engine.MaxChanges)
 	}
 	return changes, idle, b.err
+}
+
+// changedRows returns the last value of each key that has changed, in order.
+func (b *Batch) changedRows() []engine.Row {
+	slices.SortFunc(b.changed, func(x, y engine.Row) int { return strings.Compare(x.Key, y.Key) })
+	rows := b.changed[:0]
+	for _, row := range b.changed {
+		if last := len(rows) - 1; last >= 0 && rows[last].Key == row.Key {
+			rows[last] = engine.Row{Key: row.Key, Value: b.rows[row.Key]}
+		} else {
+			rows = append(rows, row)
+		}
+	}
+	return rows
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"encoding/binary"
 
 	"github.com/placewell/placewell/internal/base/field"
 	"github.com/placewell/placewell/internal/store/kv"
@@ -20,12 +21,12 @@ type lock struct {
 	next []byte
 }
 
-// locksOf returns what the keys of all the locks on k begin with.
-func locksOf(k kv.Key) string {
-	return recordKey(kv.Pin(lockSpace, k.Slot(), string(k.Append(make([]byte, 0, 128)))))
+// lockKey returns the row key of t's lock on k. The name in lockSpace is the slot, k and t's ID.
+func lockKey(k kv.Key, t kv.Txn) string {
+	slot := k.Slot()
+	name := binary.BigEndian.AppendUint16(make([]byte, 0, 128), uint16(slot))
+	return position(lockSpace, slot, binary.BigEndian.AppendUint64(k.Append(name), t.ID))
 }
-
-func lockKey(k kv.Key, t kv.Txn) string { return locksOf(k) + numberedKey("", t.ID) }
 
 func (l *lock) encode() []byte {
 	value := field.AppendUints(l.txn.Append(make([]byte, 0, 48+len(l.next))), uint64(l.taken), uint64(l.given))
@@ -144,7 +145,7 @@ func (v *View) locksOn(k kv.Key) (locks []kv.Lock) {
 		return []kv.Lock{{Txn: s.owner(), Key: k}}
 	}
 	if k.IsCounter() {
-		for _, row := range v.scan(locksOf(k), lockKey(k, kv.Txn{ID: 1<<64 - 1})+"\x00", kv.MaxLocks) {
+		for _, row := range v.scan(lockKey(k, kv.Txn{}), lockKey(k, kv.Txn{ID: 1<<64 - 1})+"\x00", kv.MaxLocks) {
 			locks = append(locks, v.lockIn(row.Key, row.Value))
 		}
 	}

@@ -62,8 +62,8 @@ func ceil(d time.Duration) millis { return millis((d + time.Millisecond - 1) / t
 func duration(m millis) time.Duration { return time.Duration(m) * time.Millisecond }
 
 // position returns the row key of a slot and name. The slot may be kv.Slots.
-func position(space string, slot int, name string) string {
-	return recordTag + string([]byte{byte(len(space))}) + space + string([]byte{byte(slot >> 16), byte(slot >> 8), byte(slot)}) + name
+func position[Name string | []byte](space string, slot int, name Name) string {
+	return recordTag + string([]byte{byte(len(space))}) + space + string([]byte{byte(slot >> 16), byte(slot >> 8), byte(slot)}) + string(name)
 }
 
 func recordKey(k kv.Key) string { return position(k.Space, k.Slot(), k.Name) }

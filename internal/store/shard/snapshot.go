@@ -16,7 +16,9 @@ func (v *View) Holdings() kv.Holdings {
 
 // MayCopy reports whether the state from which the batch began is fit for a backup.
 // It is not if this batch has begun a generation, since it has the answers of the last.
-func (b *Batch) MayCopy() bool { return !slices.Contains(b.changed, generationKey) }
+func (b *Batch) MayCopy() bool {
+	return !slices.ContainsFunc(b.changed, func(row engine.Row) bool { return row.Key == generationKey })
+}
 
 // Copy visits every record in the shard's Holdings. The reader's state must not change.
 func Copy(reader engine.Reader, visit func(*kv.Page) error) error {

@@ -35,6 +35,9 @@ type version struct {
 	command, offset int32
 	older           int32 // the one before it in its bucket
 	hash            uint32
+	isNew           bool // as engine.Row.New
+	// undoneAt, unless it is 0, is the deletion since which this version has had no effect. It is set atomically.
+	undoneAt int32
 }
 
 func newGeneration() *generation {
@@ -62,13 +65,13 @@ func (g *generation) link(v version) {
 }
 
 // add takes the rows of a command, and keeps them.
-func (g *generation) add(rows []byte, dropped keyRange) error {
+func (g *generation) add(rows, newRows []byte, dropped keyRange) error {
 	g.addDrop(dropped)
 	g.commands, g.bytes = append(g.commands, rows), g.bytes+len(rows)
 	in := field.Read(rows)
-	for in.More() {
+	for i := 0; in.More(); i++ {
 		offset := len(rows) - in.Left()
-		key, _ := in.Bytes(), in.Bytes()
+		key, value := in.Bytes(), in.Bytes()
 		if len(key) == 0 {
 			return field.ErrMalformed
 		}
@@ -76,7 +79,11 @@ func (g *generation) add(rows []byte, dropped keyRange) error {
 			g.index(manyBuckets)
 		}
 		g.lanes[key[0]] = append(g.lanes[key[0]], int32(len(g.versions)))
-		g.link(version{command: int32(len(g.commands) - 1), offset: int32(offset), hash: uint32(maphash.Bytes(seed, key))})
+		hash := uint32(maphash.Bytes(seed, key))
+		g.link(version{command: int32(len(g.commands) - 1), offset: int32(offset), hash: hash, isNew: isMarked(newRows, i)})
+		if value == nil {
+			g.undo(key)
+		}
 	}
 	return in.End()
 }
@@ -123,6 +130,9 @@ func (g *generation) write(batch *pebble.Batch, pause func()) error {
 		for i, number := range lane {
 			if i%pauseEvery == pauseEvery-1 {
 				pause()
+			}
+			if g.versions[number].undoneAt != 0 {
+				continue
 			}
 			var err error
 			switch key, value := g.row(number); {

@@ -42,11 +42,13 @@ func (c *command) encode() []byte {
 	for _, row := range c.Rows {
 		size += len(row.Key) + len(row.Value) + 5
 	}
-	// Commands of all formats are laid out alike. A replica stops at a format that it
-	// does not know, or it might lead a shard whose rows it cannot read.
+	// A replica stops at a format that it does not know, or it might lead a shard whose rows it cannot read.
 	buf := field.AppendUints(make([]byte, 0, size), max(c.Format, 1))
 	buf = field.AppendBytes(field.AppendBytes(buf, c.base), c.stamp)
 	buf = field.AppendBytes(field.AppendBytes(buf, c.DropFrom), c.DropTo)
+	if c.Format >= newRowsFormat {
+		buf = field.AppendBytes(buf, markNewRows(c.Rows))
+	}
 	for _, row := range c.Rows {
 		buf = field.AppendBytes(field.AppendBytes(buf, row.Key), row.Value)
 	}
@@ -95,10 +97,15 @@ func (m *machine) Restore(state pebble.Reader) error {
 // commands, and to skip one that others apply would split the shard.
 func (m *machine) Apply(_ *pebble.Batch, index uint64, encoded []byte) (any, error) {
 	in := field.Read(encoded)
-	if format := in.Uint(); format == 0 || format > kv.RowFormat {
+	format := in.Uint()
+	if format == 0 || format > kv.RowFormat {
 		return nil, fmt.Errorf("command %d has format %d, and this program knows only up to %d", index, format, kv.RowFormat)
 	}
 	base, stamp, drop := in.Bytes(), in.Bytes(), keyRange{string(in.Bytes()), string(in.Bytes())}
+	var fresh []byte
+	if format >= newRowsFormat {
+		fresh = in.Bytes()
+	}
 	if in.Failed() {
 		return nil, fmt.Errorf("command %d: %w", index, in.End())
 	}
@@ -107,7 +114,7 @@ func (m *machine) Apply(_ *pebble.Batch, index uint64, encoded []byte) (any, err
 	if !bytes.Equal(base, m.stamp) {
 		return errOvertaken, nil
 	}
-	if err := m.young.add(in.Rest(), drop); err != nil {
+	if err := m.young.add(in.Rest(), fresh, drop); err != nil {
 		return nil, fmt.Errorf("command %d: %w", index, err)
 	}
 	m.stamp, m.whole = stamp, int32(len(m.young.versions))

@@ -63,10 +63,15 @@ func (at memorySnapshot) scan(into *lowestRows) {
 			at.machine.mu.RLock()
 			lane, g := l.lanes[first], generation{commands: l.commands, versions: l.versions}
 			at.machine.mu.RUnlock()
-			if len(lane) > longLane && l.generation == at.layers[0].generation {
-				at.machine.scanned.Store(l.generation)
-			}
+			passed := 0
 			for _, number := range slices.Backward(lane) {
+				if g.undone(number, l.limit) {
+					continue
+				}
+				passed++
+				if passed == longLane && l.generation == at.layers[0].generation {
+					at.machine.scanned.Store(l.generation)
+				}
 				key, value := g.row(number)
 				if number < l.limit && string(key) < into.to && string(key) >= into.from && !hides(l.drops, key, number) {
 					into.add(engine.Row{Key: string(key), Value: value})

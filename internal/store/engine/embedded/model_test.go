@@ -42,6 +42,7 @@ func (b *bench) key() string {
 func (b *bench) apply(*rapid.T) {
 	b.stamps++
 	next := command{base: b.machine.stamp, stamp: fmt.Append(nil, b.stamps)}
+	next.Format = newRowsFormat - rapid.Uint64Range(0, 1).Draw(b.T, "older")
 	next.DropFrom = fmt.Sprintf("t%03d", b.dropped)
 	b.dropped += rapid.IntRange(0, 2).Draw(b.T, "drop")
 	next.DropTo = fmt.Sprintf("t%03d", b.dropped)
@@ -51,6 +52,7 @@ func (b *bench) apply(*rapid.T) {
 	maps.DeleteFunc(b.model, func(key string, _ []byte) bool { return next.DropFrom <= key && key < next.DropTo })
 	for range rapid.IntRange(0, 60).Draw(b.T, "rows") {
 		row := engine.Row{Key: b.key()}
+		row.New = b.model[row.Key] == nil && rapid.IntRange(0, 3).Draw(b.T, "marked") > 0
 		if delete(b.model, row.Key); rapid.Bool().Draw(b.T, "set") {
 			row.Value = next.stamp
 			b.model[row.Key] = row.Value
