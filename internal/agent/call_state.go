@@ -50,6 +50,8 @@ type callCleanup struct {
 	span   spans.Span
 	timed  *timing.Span
 	txn    *txn.Scope
+	// resumeBody is set if the call was made outside the transaction whose body makes it.
+	resumeBody func()
 	// recursive is the scope of a call that is counted in a recursion.
 	recursive *scope
 	listed    *cancellable
@@ -61,6 +63,9 @@ func (t *callCleanup) release(err *error) {
 	}
 	if t.txn != nil {
 		t.txn.Leave(*err)
+	}
+	if t.resumeBody != nil {
+		t.resumeBody()
 	}
 	if t.meter != nil {
 		t.meter.EndCall(t.paused)
@@ -80,7 +85,7 @@ func (t *callCleanup) release(err *error) {
 // begin looks for a replica here, or else says why the call is not made.
 func (c *callState) begin(ctx context.Context, m *decl.Method) (err error) {
 	from, ok := ctx.(*frame)
-	if ok && !from.scope.metadata.traced() && !from.scope.timed.Open() && from.scope.txn == nil {
+	if ok && !from.scope.metadata.traced() && !from.scope.timed.Open() && from.scope.txn == nil && !txn.InBody() {
 		c.scope = from.scope
 	} else if from, err = c.derive(ctx, m); err != nil {
 		return err
@@ -155,12 +160,8 @@ func (c *callState) derive(ctx context.Context, m *decl.Method) (*frame, error) 
 	if to := outer.agent.bound(m); to != nil && outer.timed.Open() {
 		c.cleanup.any, c.cleanup.timed = true, outer.timed.Child(to.module)
 	}
-	if caller := txn.Of(ctx); caller != nil {
-		entered, err := caller.Enter()
-		if err != nil {
-			return nil, fmt.Errorf("calling %s: %w", m.Name, err)
-		}
-		c.cleanup.any, c.cleanup.txn = true, entered
+	if err := c.enterTransaction(ctx); err != nil {
+		return nil, fmt.Errorf("calling %s: %w", m.Name, err)
 	}
 	inherited := done == from.Done()
 	if inherited && md == outer.metadata && c.cleanup.timed == nil && c.cleanup.txn == outer.txn {

@@ -16,9 +16,22 @@ import (
 )
 
 // Each call in a transaction gets a scope of its own, as a timed one does, and that holds its txn.Scope.
-// So a call outside a transaction pays only for one test of a pointer.
+// So a call outside a transaction pays only for the tests of a pointer and a flag.
 
 var errOldGateway = outcome.Refused("the route is Atomic, and its gateway or a manager runs Placewell %s; upgrade it to %s", release.Previous, release.Current)
+
+// enterTransaction gives the call its part in the transaction of ctx, if that has one.
+func (c *callState) enterTransaction(ctx context.Context) (err error) {
+	switch caller := txn.Of(ctx); {
+	case caller != nil:
+		c.cleanup.any = true
+		c.cleanup.txn, err = caller.Enter()
+	case txn.InBody():
+		err = txn.CheckOutside(ctx)
+		c.cleanup.any, c.cleanup.resumeBody = true, txn.SuspendBody()
+	}
+	return err
+}
 
 // departTransaction returns the transaction as the header of a remote call has it.
 func (c *callState) departTransaction() ([]byte, error) {

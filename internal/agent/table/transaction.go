@@ -9,6 +9,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/txn"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 // Atomically runs body once, in a new transaction or as a part of that of ctx.
@@ -21,13 +22,16 @@ func Atomically(ctx context.Context, body func(context.Context) error) error {
 	if err != nil {
 		return fmt.Errorf("starting a transaction: %w", err)
 	}
+	if s.Origin != nil {
+		ctx = rpc.QueueAs(ctx, s.Origin)
+	}
 	scope, returned := txn.New(ctx, s.config.Store), false
 	defer func() {
 		if !returned {
 			_ = scope.Abort(outcome.ErrPanicked) // The panic goes on.
 		}
 	}()
-	result := body(txn.With(ctx, scope))
+	result := scope.Run(ctx, body)
 	returned = true
 
 	commit, err := enterSession(ctx, true)

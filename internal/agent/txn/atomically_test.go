@@ -170,6 +170,22 @@ func TestWorkOutsideIsKeptAndOnlyItMayScan(t *testing.T) {
 	})
 }
 
+func TestABodyCannotUseTheOuterContextByMistake(t *testing.T) {
+	inEachLayout(t, func(t *testing.T, p *placewelltest.Program) {
+		outer, write := p.Context(), func(ctx context.Context) error { return add(ctx, "a", 1) }
+		wantError(t, state.Atomically(outer, func(ctx context.Context) error {
+			wantError(t, errors.Join(state.Atomically(state.Outside(ctx), write), call(state.Outside(ctx), near, write)), nil)
+			for _, err := range []error{write(outer), call(outer, near, write), state.Atomically(outer, write)} {
+				if err == nil || !strings.Contains(err.Error(), "the context is from outside it") {
+					t.Errorf("a step with the outer context gave %v", err)
+				}
+			}
+			return errOwn
+		}), errOwn)
+		wantBalances(outer, t, map[string]int{"a": 2})
+	})
+}
+
 func TestNeitherASuccessNorAnErrorStandsOnceWhatWasReadHasChanged(t *testing.T) {
 	inEachLayout(t, func(t *testing.T, p *placewelltest.Program) {
 		for i, result := range []error{nil, errOwn} {
@@ -183,11 +199,11 @@ func TestNeitherASuccessNorAnErrorStandsOnceWhatWasReadHasChanged(t *testing.T) 
 			wantError(t, changing(func(ctx context.Context) error {
 				_, _, err := accounts.Get(ctx, "read")
 				return err
-			}, func() error { return add(p.Context(), "read", 1) }), state.ErrAborted)
+			}, func() error { return add(state.Outside(p.Context()), "read", 1) }), state.ErrAborted)
 			wantError(t, changing(func(ctx context.Context) error {
 				wantError(t, space.Take(ctx, key, 1), state.ErrNotEnough)
 				return nil
-			}, func() error { return space.Give(p.Context(), key, 1) }), state.ErrAborted)
+			}, func() error { return space.Give(state.Outside(p.Context()), key, 1) }), state.ErrAborted)
 		}
 		wantBalances(p.Context(), t, map[string]int{"written": 0})
 	})

@@ -55,7 +55,7 @@ func (s *Scope) Commit(ctx context.Context, by kv.Writer, succeeded bool) error 
 	}
 	// A failure is something that the body has found, such as a shortage, so its reads are checked too.
 	d.Writer, d.Discard = by, d.Discard || failure != nil
-	switch err := s.id.Commit(ctx, s.store, d); {
+	switch err := s.id.Commit(ctx, &s.store, d); {
 	case err == nil:
 		return failure
 	case errors.Is(err, outcome.ErrUnknown) && !d.Discard:
@@ -74,7 +74,7 @@ func (s *Scope) Abort(cause error) error {
 	d, _ := s.Decision(false)
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(s.ctx), abortTimeout)
 	defer cancel()
-	_ = s.id.Abort(ctx, s.store, d.Keys) // Otherwise it expires.
+	_ = s.id.Abort(ctx, &s.store, d.Keys) // Otherwise it expires.
 	return broken
 }
 

@@ -9,7 +9,21 @@ import (
 
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
+
+// A queuedStore tells a request of its waits for locks. Its gateway then admits
+// no more requests than the key can serve, and refuses the rest before they run.
+type queuedStore struct {
+	kv.Store
+	origin context.Context
+}
+
+func (s *queuedStore) Step(ctx context.Context, w kv.Write, step kv.Step) (kv.Answer, error) {
+	answer, err := s.Store.Step(ctx, w, step)
+	rpc.NoteQueued(s.origin, answer.Waited)
+	return answer, err
+}
 
 // A key has a queue if so many of a process's steps have waited for it in one window, and for so long in all.
 const (

@@ -2,6 +2,7 @@ package txn_test
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"sync"
 	"testing"
@@ -58,5 +59,29 @@ func TestATransactionThatTakesTooLongIsToldAtItsNextStep(t *testing.T) {
 			return nil
 		}), state.ErrAborted)
 		wantBalances(ctx, t, map[string]int{"a": 0, "b": 0})
+	})
+}
+
+func TestAnOverloadedRecordGoesOnCommitting(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		ctx := statetest.NewStore(t).Deploy(accounts).Context()
+		var all sync.WaitGroup
+		for range 100 {
+			all.Go(func() {
+				var lockErr error
+				err := state.Atomically(ctx, func(ctx context.Context) error {
+					defer time.Sleep(500 * time.Millisecond)
+					lockErr = accounts.Delete(ctx, "hot")
+					lockErr = errors.Join(lockErr, state.Flush(ctx))
+					return lockErr
+				})
+				if lockErr == nil && err != nil {
+					t.Errorf("a transaction had its turn, and wasted it: %v", err)
+				}
+			})
+			time.Sleep(100 * time.Millisecond)
+		}
+		all.Wait()
 	})
 }

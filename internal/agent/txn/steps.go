@@ -45,8 +45,20 @@ func (s *Scope) Start(by kv.Writer, key kv.Key, run func(*Op) error) error {
 	if err := op.queue(false); err != nil {
 		return err
 	}
-	go func() { op.finish(false, op.run(run)) }()
+	go func() {
+		growStack(0)
+		op.finish(false, op.run(run))
+	}()
 	return nil
+}
+
+// growStack gives a new goroutine the stack that a step needs, while there are no frames to copy.
+// Growing it bit by bit, deep in the store's client, took a sixth of a booking program's CPU.
+//
+//go:noinline
+func growStack(i int) byte {
+	var room [10 << 10]byte
+	return room[i]
 }
 
 // Flush waits for the operations that the process has started. It returns why the transaction
@@ -104,7 +116,7 @@ func (b *branch) begin(ctx context.Context, by kv.Writer) error {
 	if begun || broken != nil {
 		return broken
 	}
-	return b.abort(b.id.Begin(ctx, b.store, by))
+	return b.abort(b.id.Begin(ctx, &b.store, by))
 }
 
 // use returns the place of a key in b.keys. The caller holds mu.
@@ -206,7 +218,7 @@ func (op *Op) willLock(bytes int) error {
 // Get reads the record without locking it.
 func (op *Op) Get() (kv.Record, error) {
 	s := op.scope
-	record, locked, err := s.id.Get(op.ctx, s.store, op.key)
+	record, locked, err := s.id.Get(op.ctx, &s.store, op.key)
 	if err != nil || locked {
 		return record, s.abort(err)
 	}
@@ -216,7 +228,7 @@ func (op *Op) Get() (kv.Record, error) {
 // Guess reads the record for a Swap that follows. Nothing else may depend on it, since it is not checked.
 func (op *Op) Guess() (kv.Record, error) {
 	s := op.scope
-	record, _, err := s.id.Get(op.ctx, s.store, op.key)
+	record, _, err := s.id.Get(op.ctx, &s.store, op.key)
 	return record, s.abort(err)
 }
 
@@ -226,7 +238,7 @@ func (op *Op) Lock() (kv.Record, error) {
 		return kv.Record{}, err
 	}
 	s := op.scope
-	record, err := s.id.Lock(op.ctx, s.store, op.by, op.key)
+	record, err := s.id.Lock(op.ctx, &s.store, op.by, op.key)
 	return record, s.abort(err)
 }
 
@@ -237,7 +249,7 @@ func (op *Op) Swap(w kv.Write) (_ kv.Record, won bool, _ error) {
 	}
 	s := op.scope
 	w.Key, w.Version, w.Holder = op.key, op.by.Version, op.by.Holder
-	record, won, _, err := s.id.Swap(op.ctx, s.store, w)
+	record, won, _, err := s.id.Swap(op.ctx, &s.store, w)
 	switch {
 	case err != nil:
 		return record, false, s.abort(err)
@@ -253,7 +265,7 @@ func (op *Op) Take(amount int64) (taken bool, _ error) {
 		return false, err
 	}
 	s := op.scope
-	taken, short, err := s.id.Take(op.ctx, s.store, op.by, op.key, amount)
+	taken, short, err := s.id.Take(op.ctx, &s.store, op.by, op.key, amount)
 	switch {
 	case err != nil:
 		return false, s.abort(err)
@@ -269,7 +281,7 @@ func (op *Op) Give(amount int64) error {
 		return err
 	}
 	s := op.scope
-	err := s.id.Give(op.ctx, s.store, op.by, op.key, amount)
+	err := s.id.Give(op.ctx, &s.store, op.by, op.key, amount)
 	if errors.Is(err, kv.ErrOverflow) {
 		return err
 	}
@@ -279,6 +291,6 @@ func (op *Op) Give(amount int64) error {
 // Count is kv.Txn.Count.
 func (op *Op) Count() (least, most int64, _ error) {
 	s := op.scope
-	least, most, err := s.id.Count(op.ctx, s.store, op.key)
+	least, most, err := s.id.Count(op.ctx, &s.store, op.key)
 	return least, most, s.abort(err)
 }

@@ -44,7 +44,7 @@ var (
 // A branch is what one process knows of a transaction, during one handler, method or body.
 type branch struct {
 	id    kv.Txn
-	store kv.Store
+	store queuedStore
 	// ctx bounds the writes that nobody waits for, which may outlast the local call that made them.
 	ctx      context.Context
 	deadline time.Time
@@ -84,7 +84,7 @@ func Of(ctx context.Context) *Scope {
 	return s
 }
 
-// With returns a context in s, or outside any transaction if s is nil.
+// With returns a context in s.
 func With(ctx context.Context, s *Scope) context.Context { return context.WithValue(ctx, Key{}, s) }
 
 // New starts a transaction. It costs nothing in the store until its first step or remote call.
@@ -93,7 +93,7 @@ func New(ctx context.Context, store kv.Store) *Scope {
 }
 
 func newBranch(ctx context.Context, store kv.Store, id kv.Txn, left time.Duration) *Scope {
-	b := &branch{id: id, store: store, ctx: ctx, deadline: time.Now().Add(left)}
+	b := &branch{id: id, store: queuedStore{store, ctx}, ctx: ctx, deadline: time.Now().Add(left)}
 	b.root.branch = b
 	return &b.root
 }

@@ -26,7 +26,7 @@ func (s *Scope) Depart(ctx context.Context, by kv.Writer) ([]byte, error) {
 	return field.AppendUints(s.id.Append(make([]byte, 0, 48)), uint64(left), s.instant()), nil
 }
 
-func (b *branch) instant() uint64 { return uint64(kv.ClockOf(b.store).Instant()) }
+func (b *branch) instant() uint64 { return uint64(kv.ClockOf(b.store.Store).Instant()) }
 
 // Join starts a branch of a transaction that has begun. It is given a kv.Txn, the time that
 // is left and an instant, by Depart or by a gateway. The caller must Close it.
@@ -68,7 +68,7 @@ func (s *Scope) CutReport(reply []byte, witness travel.Witness) (rest []byte, _ 
 		s.noteWrite()
 	}
 	s.addBytes(int(in.Uint()))
-	kv.ClockOf(s.store).Witness(kv.Instant(in.Uint()))
+	kv.ClockOf(s.store.Store).Witness(kv.Instant(in.Uint()))
 	for in.More() {
 		var read, locked bool
 		place, mark := s.use(kv.ReadKey(&in)), in.Uint()

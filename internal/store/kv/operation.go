@@ -127,6 +127,8 @@ func (o *operation) try() (_ Answer, decided bool, _ error) {
 		return Answer{}, false, o.giveUp(errForgotten)
 	case answer.Status == Elsewhere:
 		return Answer{}, false, o.turnElsewhere(answer.Map)
+	case answer.Status == Blocked && o.Txn().ID != 0 && time.Since(o.began) >= MaxLockWait:
+		return Answer{}, false, ErrLongWait
 	case answer.Status == Blocked:
 		o.blocked = true
 		o.leaveShard()

@@ -15,6 +15,9 @@ const (
 	MaxTxnTime = 5 * time.Second
 	// WoundAfter is how long transactions wait for each other before that is taken for a deadlock.
 	WoundAfter = 50 * time.Millisecond
+	// MaxLockWait is how long one of its steps waits for a lock. The oldest waiter goes first, so without
+	// this limit a long queue would give every turn to a transaction that has no time left to commit.
+	MaxLockWait = 3 * time.Second
 	// MaxTxnKeys bounds the Keys, Reads and Writes of its Decision together.
 	MaxTxnKeys = 256
 )
@@ -28,6 +31,8 @@ var (
 	ErrConflict = outcome.Refused("the transaction conflicted with another write, and wrote nothing")
 	// ErrAborted says that the transaction is no longer pending.
 	ErrAborted = outcome.Refused("the transaction took over %v, deadlocked or was interrupted by a recovery, and wrote nothing", MaxTxnTime)
+	// ErrLongWait ends a step that has waited for MaxLockWait.
+	ErrLongWait = outcome.Refused("other transactions have kept the key locked for %v", MaxLockWait)
 	// ErrOldFormat refuses transactions and counters at a shard whose rows are not yet in RowFormat.
 	ErrOldFormat = outcome.Refused("transactions and counters need every manager and store server to run v0.7.0; see `placewell status`")
 )

@@ -91,6 +91,9 @@ func (s *Store) answer(ctx context.Context, r kv.Request, reads bool) (answer kv
 			answer.Value, answer.Waited = bytes.Clone(answer.Value), waited
 			return answer, answer.Status.Err()
 		}
+		if r.Txn().ID != 0 && waited >= kv.MaxLockWait {
+			return kv.Answer{Waited: waited}, kv.ErrLongWait
+		}
 		select {
 		case <-freed:
 		case <-ctx.Done():
