@@ -1,6 +1,7 @@
 package embedded
 
 import (
+	"cmp"
 	"errors"
 	"hash/maphash"
 	"math/bits"
@@ -15,10 +16,14 @@ import (
 // Pebble has a filter in each file, so to find that a key is new it opens a file at every
 // level. A leader keeps one filter of all the database's keys instead. That cannot forget
 // a key, so it is built afresh whenever its errors have cost about as much as a scan.
+//
+// It takes at most 1/filterShare of the cache's size, and as much again while the next is built.
+// With under a byte of that for each key it would not pay, so a larger shard has none.
 
 const (
 	// A filter starts with 16 bits for each key, and is then wrong once in 200 times.
 	keysPerWord = 4
+	filterShare = 4
 	leastWords  = 1 << 17
 	// A filter is built after leastMisses, and one more for each keysPerMiss that the last scan found.
 	leastMisses, keysPerMiss = 1 << 10, 100
@@ -31,8 +36,8 @@ const (
 // A filter is a Bloom filter with all of a key's bits in one word. The nil filter may hold any key.
 type filter struct{ words []atomic.Uint64 }
 
-func newFilter(keys int64) *filter {
-	return &filter{make([]atomic.Uint64, leastWords+keys/keysPerWord)}
+func newFilter(keys, maxBytes int64) *filter {
+	return &filter{make([]atomic.Uint64, min(leastWords+keys/keysPerWord, maxBytes/8+1))}
 }
 
 func (f *filter) locate(key []byte) (word *atomic.Uint64, mask uint64) {
@@ -80,9 +85,13 @@ func (e *Engine) noteMisses(n int) {
 	}
 	go func() {
 		defer e.filtering.Store(false)
-		keys, err := e.machine.buildFilter(e.scanKeys)
+		maxKeys := cmp.Or(e.config.CacheBytes, defaultCache) / filterShare
+		keys, err := e.machine.buildFilter(maxKeys, e.scanKeys)
 		if err != nil && !errors.Is(err, errClosed) {
 			e.config.Logger.Warn("new keys are looked up on disk, since a scan of the state failed", "error", err)
+		}
+		if keys > maxKeys {
+			keys *= keysPerMiss // The next count will most likely be in vain too.
 		}
 		e.missesLeft.Store(leastMisses + keys/keysPerMiss)
 	}()
@@ -90,15 +99,21 @@ func (e *Engine) noteMisses(n int) {
 
 // buildFilter replaces the filter, unless the state is restored meanwhile, and returns how many keys it found.
 // A key that is in the database at the end was either there for the whole scan, or was added by stored.
-func (m *machine) buildFilter(scan func(visit func(key []byte)) error) (keys int64, err error) {
-	if err := scan(func([]byte) { keys++ }); err != nil {
+func (m *machine) buildFilter(maxKeys int64, scan func(visit func(key []byte) (more bool)) error) (keys int64, err error) {
+	if err := scan(func([]byte) bool { keys++; return keys <= maxKeys }); err != nil {
 		return keys, err
 	}
-	next := newFilter(keys)
+	if keys > maxKeys {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.summary.filter, m.crowded = nil, true
+		return keys, nil
+	}
+	next := newFilter(keys, maxKeys)
 	m.mu.Lock()
-	m.nextFilter = next
+	m.nextFilter, m.crowded = next, false
 	m.mu.Unlock()
-	err = scan(next.add)
+	err = scan(func(key []byte) bool { next.add(key); return true })
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if err == nil && m.nextFilter == next {
@@ -109,7 +124,7 @@ func (m *machine) buildFilter(scan func(visit func(key []byte)) error) (keys int
 }
 
 // scanKeys visits every key that is in the database throughout, and rests as it goes.
-func (e *Engine) scanKeys(visit func(key []byte)) (err error) {
+func (e *Engine) scanKeys(visit func(key []byte) (more bool)) (err error) {
 	rester := pace.Rested()
 	for from := []byte{0}; from != nil && err == nil; {
 		from, err = e.scanPart(from, &rester, visit)
@@ -118,7 +133,7 @@ func (e *Engine) scanKeys(visit func(key []byte)) (err error) {
 }
 
 // scanPart returns the key at which to go on, or nil at the end.
-func (e *Engine) scanPart(from []byte, rester *pace.Rester, visit func(key []byte)) (next []byte, err error) {
+func (e *Engine) scanPart(from []byte, rester *pace.Rester, visit func(key []byte) (more bool)) (next []byte, err error) {
 	state, release, err := e.pin()
 	if err != nil {
 		return nil, err
@@ -130,11 +145,10 @@ func (e *Engine) scanPart(from []byte, rester *pace.Rester, visit func(key []byt
 	}
 	more := rows.SeekGE(from)
 	for n := 1; more && n <= partKeys; n++ {
-		visit(rows.Key())
 		if n%restEvery == 0 {
 			rester.Rest(longestRest)
 		}
-		more = rows.Next()
+		more = visit(rows.Key()) && rows.Next()
 	}
 	if more {
 		next = append(next, rows.Key()...)

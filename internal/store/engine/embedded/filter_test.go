@@ -66,11 +66,28 @@ func TestAFilterOfAReplacedStateIsNotUsed(t *testing.T) {
 	must.Pass(t, err)
 	defer db.Close()
 	m := newMachine(generationBytes)
-	_, err = m.buildFilter(func(func([]byte)) error { return nil })
+	_, err = m.buildFilter(1, func(func([]byte) bool) error { return nil })
 	must.Pass(t, err)
-	_, err = m.buildFilter(func(func([]byte)) error { return m.Restore(db) })
+	_, err = m.buildFilter(1, func(func([]byte) bool) error { return m.Restore(db) })
 	must.Pass(t, err)
 	if _, known := m.summary.get([]byte("restored")); known {
 		t.Error("a key of the new state is taken to be absent")
+	}
+}
+
+func TestAFilterNeverOutgrowsItsShareOfTheCache(t *testing.T) {
+	const maxBytes = 4096
+	m := newMachine(generationBytes)
+	for _, keys := range []int{maxBytes, 1000 * maxBytes, 10} {
+		counted := must.Have(m.buildFilter(maxBytes, func(visit func([]byte) bool) error {
+			for i := 0; i < keys && visit(fmt.Append(nil, i)); {
+				i++
+			}
+			return nil
+		}))(t)
+		f := m.summary.filter
+		if counted > maxBytes+1 || (f == nil) != (keys > maxBytes) || m.crowded != (f == nil) || f != nil && len(f.words) > maxBytes/8+1 {
+			t.Errorf("of %d keys it counted %d; crowded is %v", keys, counted, m.crowded)
+		}
 	}
 }

@@ -3,6 +3,7 @@ package embedded
 import (
 	"hash/maphash"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -22,12 +23,18 @@ var seed = maphash.MakeSeed()
 // grows, so its first n versions are the state at an earlier moment. The index has
 // no pointers, and so costs the collector nothing.
 type generation struct {
+	rowLog
+	bytes  int
+	newest []int32                          // the last version in each bucket
+	lanes  [256][]int32                     // the versions by the first byte of their keys
+	sorted [256]atomic.Pointer[[]sortedRun] // for each lane
+	drops  []drop                           // replaced and never changed, since readers keep it
+}
+
+// A rowLog holds a generation's rows in the order of their writes.
+type rowLog struct {
 	commands [][]byte
-	bytes    int
-	versions []version    // oldest first; element 0 stands for none
-	newest   []int32      // the last version in each bucket
-	lanes    [256][]int32 // the versions by the first byte of their keys
-	drops    []drop       // replaced and never changed, since readers keep it
+	versions []version // element 0 stands for none
 }
 
 // A version is one write of a row.
@@ -41,7 +48,7 @@ type version struct {
 }
 
 func newGeneration() *generation {
-	g := &generation{versions: make([]version, 1)}
+	g := &generation{rowLog: rowLog{versions: make([]version, 1)}}
 	g.index(fewBuckets)
 	return g
 }
@@ -89,7 +96,7 @@ func (g *generation) add(rows, newRows []byte, dropped keyRange) error {
 }
 
 // row returns a version. Its value is nil if it deletes.
-func (g *generation) row(number int32) (key, value []byte) {
+func (g *rowLog) row(number int32) (key, value []byte) {
 	v := g.versions[number]
 	in := field.Read(g.commands[v.command][v.offset:])
 	return in.Bytes(), in.Bytes()

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
@@ -21,9 +20,6 @@ import (
 const (
 	// stampKey holds the stamp of the last command applied. No row has this key.
 	stampKey = "\x00stamp"
-	// longLane is how many versions a scan may pass before their generation is
-	// sealed early. Scans come in long runs: a backup, a sweep or a move.
-	longLane = 1 << 15
 	// longestRest is the most that storing a generation rests for each unit of work. A
 	// collection that meets it at full speed is drawn out, and stops every batch meanwhile.
 	longestRest = 12
@@ -61,8 +57,6 @@ func (c *command) encode() []byte {
 type machine struct {
 	// capacity is about the bytes of commands in a generation.
 	capacity int
-	// scanned is a generation that scans find too long.
-	scanned atomic.Pointer[generation]
 
 	mu            sync.RWMutex
 	stamp         []byte
@@ -70,6 +64,7 @@ type machine struct {
 	whole         int32       // young's versions below it are of whole commands
 	summary       summary
 	nextFilter    *filter // nil unless it is being built
+	crowded       bool    // the last count found too many keys for a filter
 }
 
 // newMachine varies the capacity, so that replicas do not flush and compact in step.
@@ -125,7 +120,7 @@ func (m *machine) Apply(_ *pebble.Batch, index uint64, encoded []byte) (any, err
 func (m *machine) Full() bool {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return m.young.bytes >= m.capacity || m.sealed == nil && m.scanned.Load() == m.young
+	return m.young.bytes >= m.capacity
 }
 
 // restRatio is how long storing the sealed generation may rest for each unit of work. It

@@ -1,12 +1,9 @@
 package embedded
 
 import (
-	"slices"
-
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/placewell/placewell/internal/replica"
-	"github.com/placewell/placewell/internal/store/engine"
 )
 
 // memorySnapshot is what a machine held when a reader was opened.
@@ -34,8 +31,8 @@ func (m *machine) open(state pebble.Reader) (memorySnapshot, *pebble.Iterator, e
 	if m.sealed != nil {
 		now.layers = append(now.layers, layer{m.sealed, int32(len(m.sealed.versions)), m.sealed.drops})
 	}
-	// Most keys of a ledger are new, so the last level's filters pay too.
-	rows, err := state.NewIter(&pebble.IterOptions{UpperBound: []byte{replica.Reserved}, UseL6Filters: true})
+	// Most keys of a ledger are new, so the last level's filters pay too, for as long as the cache can hold them.
+	rows, err := state.NewIter(&pebble.IterOptions{UpperBound: []byte{replica.Reserved}, UseL6Filters: !m.crowded})
 	return now, rows, err
 }
 
@@ -53,33 +50,4 @@ func (at memorySnapshot) get(key []byte) (value []byte, found bool) {
 		}
 	}
 	return at.summary.get(key)
-}
-
-// scan goes through every version in the lanes of a range that is not empty.
-func (at memorySnapshot) scan(into *lowestRows) {
-	for _, l := range at.layers {
-		for first := int((into.from + "\x00")[0]); first <= int(into.to[0]); first++ {
-			// What is below their present lengths never changes, so needs no lock.
-			at.machine.mu.RLock()
-			lane, g := l.lanes[first], generation{commands: l.commands, versions: l.versions}
-			at.machine.mu.RUnlock()
-			passed := 0
-			for _, number := range slices.Backward(lane) {
-				if g.undone(number, l.limit) {
-					continue
-				}
-				passed++
-				if passed == longLane && l.generation == at.layers[0].generation {
-					at.machine.scanned.Store(l.generation)
-				}
-				key, value := g.row(number)
-				if number < l.limit && string(key) < into.to && string(key) >= into.from && !hides(l.drops, key, number) {
-					into.add(engine.Row{Key: string(key), Value: value})
-				}
-			}
-		}
-		for _, d := range l.drops {
-			into.dropped = append(into.dropped, d.keyRange)
-		}
-	}
 }

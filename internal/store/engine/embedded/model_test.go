@@ -3,6 +3,7 @@ package embedded
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
@@ -101,7 +102,7 @@ func (b *bench) filter(*rapid.T) {
 			rapid.SampledFrom([]func(*rapid.T){b.apply, b.advance}).Draw(b.T, "step")(b.T)
 		}
 	}
-	_, err := b.machine.buildFilter(func(visit func([]byte)) error {
+	_, err := b.machine.buildFilter(1000, func(visit func([]byte) bool) error {
 		move()
 		rows, err := b.db.NewIter(nil)
 		must.Pass(b, err)
@@ -168,18 +169,38 @@ func TestAReaderKeepsItsMomentWhileRowsMoveToTheDatabase(t *testing.T) {
 	})
 }
 
-func TestAScanOfManyVersionsSealsThemEarly(t *testing.T) {
-	m, next := newMachine(generationBytes), command{stamp: []byte{1}}
-	for i := range longLane + 1 {
-		next.Rows = append(next.Rows, engine.Row{Key: fmt.Sprint("r", i), Value: []byte{1}})
+func TestScansSortTheVersionsAndStillShowTheirOwnMoment(t *testing.T) {
+	db := must.Have(pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Logger: silent{pebble.DefaultLogger}}))(t)
+	t.Cleanup(func() { must.Pass(t, db.Close()) })
+	m, model, random := newMachine(generationBytes), map[string][]byte{}, rand.New(rand.NewPCG(1, 1))
+	key := func() string { return fmt.Sprintf("r%03d", random.IntN(700)) }
+	var opened []openReader
+	for i := range 20 {
+		next := command{base: m.stamp, stamp: fmt.Append(nil, i)}
+		if i%4 == 0 {
+			next.DropFrom, next.DropTo = key(), key()
+		}
+		maps.DeleteFunc(model, func(key string, _ []byte) bool { return next.DropFrom <= key && key < next.DropTo })
+		for range runLength / 3 {
+			row := engine.Row{Key: key()}
+			if delete(model, row.Key); random.IntN(3) > 0 {
+				row.Value, model[row.Key] = next.stamp, next.stamp
+			}
+			next.Rows = append(next.Rows, row)
+		}
+		must.Have(m.Apply(nil, 1, next.encode()))(t)
+		held, rows, err := m.open(db)
+		must.Pass(t, err)
+		t.Cleanup(func() { must.Pass(t, rows.Close()) })
+		opened = append(opened, openReader{&reader{held: held, rows: rows}, maps.Clone(model)})
+		for _, r := range opened {
+			from, limit := key(), 1+random.IntN(300)
+			if got, want := must.Have(r.Range(from, "s", limit, 1<<20))(t), between(r.want, from, "s", limit); !reflect.DeepEqual(got, want) {
+				t.Fatalf("from %q are %v, want %v", from, got, want)
+			}
+		}
 	}
-	_, err := m.Apply(nil, 1, next.encode())
-	must.Pass(t, err)
-	now := memorySnapshot{machine: m, layers: []layer{{m.young, m.whole, nil}}}
-	if now.scan(&lowestRows{from: "x", to: "y", limit: 1}); m.Full() {
-		t.Error("a scan of other rows sealed them")
-	}
-	if now.scan(&lowestRows{from: "r", to: "s", limit: 1}); !m.Full() {
-		t.Error("they stay in the way of every later page")
+	if runs := *m.young.sorted['r'].Load(); len(runs) != len(m.young.lanes['r'])/runLength {
+		t.Errorf("only %d runs are sorted, so the rest stay in the way of every later page", len(runs))
 	}
 }

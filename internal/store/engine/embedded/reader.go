@@ -103,8 +103,9 @@ func (p *proposal) find(key string) (int, bool) {
 // Range implements engine.Reader.
 func (r *reader) Range(from, to string, limit, size int) (rows []engine.Row, err error) {
 	defer r.rows.SetBounds(nil, []byte{replica.Reserved})
-	for from < to && len(rows) < limit && size > 0 {
-		changes := r.changes(from, to, limit)
+	// In a large shard, few of the rows are in memory.
+	for expected := 16; from < to && len(rows) < limit && size > 0; expected = min(4*expected, 1<<12) {
+		changes := r.changes(from, to, expected)
 		changed := changes.rows
 		// The bound keeps the iterator from wading through deleted rows beyond it.
 		r.rows.SetBounds(nil, []byte(changes.to))

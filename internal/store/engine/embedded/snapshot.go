@@ -2,7 +2,6 @@ package embedded
 
 import (
 	"context"
-	"math"
 	"slices"
 
 	"github.com/placewell/placewell/internal/replica"
@@ -28,16 +27,6 @@ func (e *Engine) Snapshot(context.Context) (engine.Snapshot, error) {
 func (s *snapshot) Pin(context.Context) (err error) {
 	s.reader, err = s.of.newReader(slices.Clone(s.of.chain.pending))
 	return err
-}
-
-// Range first sorts the rows that are in memory. An ordinary reader searches them
-// all in each call, and counts on their being stored soon, which a snapshot never sees.
-func (s *snapshot) Range(from, to string, limit, size int) ([]engine.Row, error) {
-	if s.held.layers != nil {
-		sorted := s.changes("", string([]byte{replica.Reserved}), math.MaxInt32)
-		s.pending, s.held.layers = []*proposal{{rows: sorted.rows, drops: sorted.dropped}}, nil
-	}
-	return s.reader.Range(from, to, limit, size)
 }
 
 func (s *snapshot) Close() {

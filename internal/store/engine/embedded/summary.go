@@ -72,5 +72,4 @@ func (m *machine) stored() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.summary.short, m.sealed = &short, nil
-	m.scanned.Store(nil)
 }
