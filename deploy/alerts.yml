@@ -27,6 +27,11 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations: {summary: "The machines cannot meet the program's constraints. Run `placewell status`."}
+      - alert: PlacewellBackupOld
+        expr: placewell_backup_age_seconds > 60 and placewell_backup_problem == 1 or placewell_backup_age_seconds > 6 * 3600
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "The continuous backup lacks the store's latest writes. Run `placewell status`."}
       - alert: PlacewellMemberDead
         expr: placewell_replica_member_healthy == 0
         for: 15m

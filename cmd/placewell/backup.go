@@ -21,7 +21,7 @@ import (
 )
 
 func backupCommand() *cobra.Command {
-	backup := &cobra.Command{Use: "backup", Short: "Copy the managers' state, or the store's data, to a file while they serve"}
+	backup := &cobra.Command{Use: "backup", Short: "Back up the managers' state, or the store's data, while they serve"}
 	managers := &cobra.Command{Use: "managers FILE", Short: "Back up versions, binaries, settings and placement", Args: cobra.ExactArgs(1)}
 	survivor := managers.Flags().String("from", "",
 		"copy the one manager at this `address`, which needs no leader and may lack the latest deploys")
@@ -53,6 +53,7 @@ func backupCommand() *cobra.Command {
 		})
 		return o.report(err, fmt.Sprintf("wrote %s, with %d records", o.args[0], records))
 	}))
+	backup.AddCommand(startBackupCommand(), stopBackupCommand(), verifyBackupCommand())
 	return backup
 }
 
@@ -116,20 +117,32 @@ func restoreCommand() *cobra.Command {
 		Use: "managers FILE", Short: "Found the cluster again on empty managers, in place of bootstrap", Args: cobra.ExactArgs(1),
 	}
 	forgetStores := managers.Flags().Bool("forget-shards", false, "start with no shards, because the store will have other addresses")
-	restore := &cobra.Command{Use: "restore", Short: "Load a backup into empty managers, or an empty store"}
+	restore := &cobra.Command{Use: "restore", Short: "Bring back the managers, the store or one table from a backup"}
 	restore.AddCommand(operate(managers, func(ctx context.Context, o operator) error {
 		if err := o.Restore(ctx, o.args[0], *forgetStores); err != nil {
 			return err
 		}
 		return o.reportStore(ctx, "the managers are restored")
-	}), operate(&cobra.Command{
-		Use: "store FILE", Short: "Load a backup into shards that are empty, or that nothing has written to", Args: cobra.ExactArgs(1),
-	}, func(ctx context.Context, o operator) error {
-		file, err := os.Open(o.args[0])
-		if err != nil {
-			return err
+	}), restoreStoreCommand(), restoreTableCommand())
+	return restore
+}
+
+func restoreStoreCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "store FILE|TARGET", Short: "Put the store back to a backup's file, or to any instant of a continuous backup", Args: endingInTarget(1)}
+	cmd.Long = cmd.Short + ".\nA FILE needs shards that are empty, or that nothing has written to.\n\n" + targetHelp
+	load := archiveRestorer(cmd)
+	return operate(cmd, func(ctx context.Context, o operator) error {
+		if !isArchive(o.args[0]) {
+			file, err := os.Open(o.args[0])
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			if slices.ContainsFunc([]string{"at", "replace"}, cmd.Flags().Changed) {
+				return errors.New("--at and --replace need a continuous backup, and this is a file of `placewell backup store`")
+			}
+			load = func(ctx context.Context, o operator, store *kv.Client) error { return o.RestoreStore(ctx, store, file) }
 		}
-		defer file.Close()
 		// Restored managers may yet learn of more shards from the machines.
 		if err := o.AwaitShards(ctx); err != nil {
 			return err
@@ -139,12 +152,11 @@ func restoreCommand() *cobra.Command {
 			return err
 		}
 		defer store.Close()
-		if err := o.RestoreStore(ctx, store, file); err != nil {
+		if err := load(ctx, o, store); err != nil {
 			return err
 		}
 		return o.reportStore(ctx, "the store is restored")
-	}))
-	return restore
+	})
 }
 
 // reportStore ends a command that has taken the managers or the store back in time,

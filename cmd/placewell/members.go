@@ -265,7 +265,7 @@ func storeCommand() *cobra.Command {
 			return store.Run(ctx, store.Config{
 				Dir: filepath.Join(m.Dir, shardDir), Listener: m.listener, Address: m.address, Replicas: group, Postgres: database,
 				PostgresNoFailover: *noFailover, CacheBytes: int64(*cache) * mib, Metrics: m.metrics,
-				Credential: credential, Dialer: dialer, Register: blocklist.Serve, Announce: agent.Start,
+				Credential: credential, Dialer: dialer, Register: blocklist.Serve, Announce: agent.Start, Vacate: agent.Vacate,
 			})
 		})
 	})

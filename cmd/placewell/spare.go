@@ -20,7 +20,8 @@ import (
 const outgrownFile = "outgrown"
 
 // runReplica runs a manager or a store server, whose replica is in the subdirectory state. It gives run the group
-// that the server may found, which is nil for a spare. If the server is replaced, it sets the state aside and starts the process again.
+// that the server may found, which is nil for a spare. If the server is replaced or its shard restored,
+// it sets the state aside and starts the process again.
 func (m member) runReplica(ctx context.Context, state string, group []string, dialer *rpc.Dialer,
 	run func(ctx context.Context, group []string, agent *presence.Agent) error,
 ) error {
@@ -36,13 +37,22 @@ func (m member) runReplica(ctx context.Context, state string, group []string, di
 	defer stop(nil)
 	agent := &presence.Agent{Member: m.Member, Zone: m.zone, Listed: group != nil, Dialer: dialer, Stop: stop}
 	err := run(running, group, agent)
-	if !errors.Is(context.Cause(running), presence.ErrReplaced) || ctx.Err() != nil {
+	cause := context.Cause(running)
+	switch {
+	case ctx.Err() != nil:
+		return err
+	case errors.Is(cause, presence.ErrReplaced):
+		slog.Warn("starting again as a spare", "cause", cause)
+		err = os.WriteFile(outgrownPath, []byte(list), 0o600)
+	case errors.Is(cause, presence.ErrVacated):
+		slog.Warn("starting again empty", "cause", cause)
+		err = nil
+	default:
 		return err
 	}
-	slog.Warn("starting again as a spare", "cause", presence.ErrReplaced)
-	if err := errors.Join(os.WriteFile(outgrownPath, []byte(list), 0o600), agent.SetAside(filepath.Join(m.Dir, state))); err != nil {
-		return fmt.Errorf("becoming a spare: %w", err)
+	if err := errors.Join(err, agent.SetAside(filepath.Join(m.Dir, state))); err != nil {
+		return fmt.Errorf("setting the state aside: %w", err)
 	}
 	// The link leads to this release even if the binary on the disk has been upgraded since.
-	return fmt.Errorf("starting again as a spare: %w", unix.Exec("/proc/self/exe", os.Args, os.Environ()))
+	return fmt.Errorf("starting again: %w", unix.Exec("/proc/self/exe", os.Args, os.Environ()))
 }

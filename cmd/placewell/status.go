@@ -53,6 +53,12 @@ func showSummary(out io.Writer, s clusterStatus) {
 	} else if s.Store.Reading {
 		fmt.Fprintln(out, "store     its records are being read, to learn which schemas they have")
 	}
+	if backup := s.Store.Backup; backup != nil {
+		fmt.Fprintln(out, "backup   ", printable(backup.String()))
+		if backup.Problem != "" {
+			fmt.Fprintln(out, "PROBLEM   with the backup:", printable(backup.Problem))
+		}
+	}
 	states := map[string]uint64{}
 	for _, m := range s.Machines {
 		states[m.State]++

@@ -63,6 +63,8 @@ func (m *manager) commands(deploy func(*leaderState, context.Context, admin.Depl
 		topology, err := r.stores.discover(ctx)
 		return r.stores.health(topology), err
 	})
+	command(m, mux, admin.OpPlanBackup, (*leaderState).planBackup)
+	command(m, mux, admin.OpNoteTable, (*leaderState).noteCopiedTable)
 	command(m, mux, admin.OpForgetShards, func(r *leaderState, _ context.Context, none struct{}) (struct{}, error) {
 		return none, r.stores.forget()
 	})

@@ -83,6 +83,10 @@ func measurePlacement(p metrics.Page, s admin.Status) {
 	} {
 		p.Gauge("machines", "Machines by their state.", states[state], "state", state)
 	}
+	if backup := s.Store.Backup; backup != nil {
+		p.Gauge("backup_age_seconds", "The age of the last instant to which the continuous backup can restore the store.", backup.AgeSeconds)
+		p.Flag("backup_problem", "Whether the continuous backup is failing or late.", backup.Problem != "")
+	}
 	p.Flag("store_problem", "Whether a shard is lost or silent, or holds records that the program cannot read.", s.Store.Problem() != "")
 	p.Flag("placement_stuck", "Whether the program's constraints cannot be met.", s.Problem != "")
 	p.Flag("placement_frozen", "Whether an operator has frozen placement.", s.Controls.Frozen)

@@ -68,6 +68,7 @@ func (s *stores) run() {
 	jobs.Go(func() { s.persist("checking the store's shards", &s.work, s.watch) })
 	jobs.Go(func() { s.persist("moving slots", &s.discovered, s.install) })
 	jobs.Go(func() { s.persist("reading the store's schemas", &s.discovered, s.audit) })
+	jobs.Go(func() { s.persist("giving out the backup's plan", &s.work, s.spreadBackupPlan) })
 	jobs.Go(s.balanceLeads)
 	jobs.Go(s.expire)
 	jobs.Wait()

@@ -26,6 +26,7 @@ func (g *Group) runLog() error {
 			return nil
 		case w := <-g.writes:
 			if w.Install != nil {
+				g.tail.skip()
 				if err := g.install(); err != nil {
 					return fmt.Errorf("installing a snapshot: %w", err)
 				}
@@ -62,6 +63,7 @@ func (g *Group) apply(a *consensus.Apply) error {
 	if g.bufferState.buffer != nil {
 		apply = g.applyHeld
 	}
+	g.tail.add(a, g.config.LogBytes)
 	if err := apply(a); err != nil {
 		return err
 	}

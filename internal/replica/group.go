@@ -53,6 +53,7 @@ type Group struct {
 	hasIncoming atomic.Bool   // part of a copy may be on disk
 	fetched     atomic.Uint64 // bytes of copies
 	exports     exports
+	tail        tail
 
 	mu       sync.Mutex
 	core     *consensus.Core

@@ -167,6 +167,11 @@ func (o Operator) Restore(ctx context.Context, backup io.Reader, first []byte) e
 // The caller must be the only source of lists, or two groups could claim one member.
 func (o Operator) Form(ctx context.Context) error { return o.found(ctx, nil, nil, false) }
 
+// FormFrom is Form, with the state in a backup.
+func (o Operator) FormFrom(ctx context.Context, backup io.Reader) error {
+	return o.found(ctx, backup, nil, false)
+}
+
 // AwaitEmpty waits until every member runs, and fails unless Bootstrap can found their group.
 func (o Operator) AwaitEmpty(ctx context.Context) error { return o.awaitEmpty(ctx, true) }
 

@@ -85,6 +85,9 @@ type Config struct {
 	// shorter stall then causes an election. Turn it on for a group that requests wait for,
 	// and whose new leader can serve at once, as shards do (journal/store-reachability.md).
 	QuickFailover bool
+	// KeepLog, if set, reads from the state the entry after which a backup still needs the log, or 0.
+	// That is kept within the same limits as for a member that is behind.
+	KeepLog func(state Getter) uint64
 	// Relay is given the Relay of some proposals that other members made, once they are
 	// committed, and before their proposers know. It must neither wait nor call the group.
 	Relay  func([]byte)

@@ -36,6 +36,7 @@ func (g *Group) runTrimmer() error {
 			c.SetExported(keepAfter)
 			keepAfter = min(keepAfter, c.KeepAfter())
 		})
+		keepAfter = min(keepAfter, g.keptForBackup())
 		if g.freeBelow(shortReserves) || g.logOutgrewState() {
 			keepAfter = math.MaxUint64
 		}

@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -89,13 +90,20 @@ func (s *server) start() {
 	s.backend.Store(s.config.Listener.Addr().String())
 	ctx, cancel := context.WithCancel(context.Background())
 	ended, config := make(chan struct{}), s.config
+	s.stop = func() { cancel(); <-ended }
+	config.Vacate = sync.OnceFunc(func() {
+		go func() {
+			s.stop()
+			must.Pass(s.t, os.RemoveAll(config.Dir))
+			s.start()
+		}()
+	})
 	go func() {
 		defer close(ended)
 		if err := store.Run(ctx, config); err != nil {
 			s.t.Errorf("server %s: %v", config.Address, err)
 		}
 	}()
-	s.stop = func() { cancel(); <-ended }
 }
 
 // startServers starts a shard's servers, on the embedded engine if database is empty.

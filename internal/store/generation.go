@@ -46,7 +46,7 @@ func (s *server) beginGeneration(ctx context.Context, next kv.Generation) (serve
 func (s *server) reportStop(stopped bool) {
 	switch was := s.stopped.Swap(stopped); {
 	case stopped && !was:
-		s.log.Error("the shard has gone back in time, so it serves nothing; " + kv.AfterStop)
+		s.log.Error("the shard has gone back in time, or a restore is about to replace it, so it serves nothing; " + kv.AfterStop)
 	case was && !stopped:
 		s.log.Info("the shard is no longer stopped")
 	}

@@ -31,7 +31,7 @@ func (s *server) register(server *rpc.Server) {
 		s.forwarder.offer(mux, kv.OpGet, kv.OpSwap, kv.OpList, kv.OpTend, uint16(kv.OpCheckLoss))
 	}
 	s.forwarder.offer(all, uint16(kv.OpSpaces), uint16(kv.OpConfigure), uint16(kv.OpLoad), uint16(kv.OpReseal), uint16(kv.OpHold), uint16(kv.OpClaim))
-	s.forwarder.offer(all, uint16(kv.OpBegin), uint16(kv.OpRestore), uint16(kv.OpTransfer))
+	s.forwarder.offer(all, uint16(kv.OpBegin), uint16(kv.OpStop), uint16(kv.OpRestore), uint16(kv.OpTransfer))
 	kv.OpHeat.Handle(all, s.heat)
 	kv.OpTransfer.Handle(all, s.take)
 	kv.OpBegin.Handle(all, s.beginGeneration)

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/placewell/placewell/internal/replica"
@@ -32,6 +33,12 @@ func (s *server) registerUpkeep(mux *rpc.Mux) {
 	if group, ok := s.engine.(replicated); ok {
 		registerLeads(mux, group)
 	}
+	kv.OpPlanBackup.Handle(mux, func(_ context.Context, plan kv.BackupPlan) (none struct{}, _ error) {
+		s.backups.plan.Store(&plan)
+		return none, nil
+	})
+	kv.OpStop.Handle(mux, s.stop)
+	kv.OpVacate.Handle(mux, s.vacate)
 	kv.OpHold.Handle(mux, s.hold)
 	kv.OpRestore.Handle(mux, s.restore)
 	kv.OpReseal.Handle(mux, func(ctx context.Context, change kv.Reseal) (replaced bool, err error) {
@@ -54,6 +61,9 @@ func (s *server) inspect(ctx context.Context, _ struct{}) (found kv.Inspection, 
 		leader, members = status.Address, addresses(status.Members)
 	}
 	err = s.viewAnyShard(ctx, nil, func(v *shard.View) { found = v.Inspect() })
+	if shipper := s.backups.current.Load(); shipper != nil {
+		found.Backup = shipper.state()
+	}
 	found.Members, found.Leader, found.Forwarded = members, leader, s.forwarder.lately.Load()
 	return found, err
 }
@@ -74,6 +84,22 @@ func (s *server) restore(ctx context.Context, step kv.RestoreStep) (taken bool, 
 		return taken, err
 	}
 	return true, s.changeByPages(ctx, func(b *shard.Batch, from string) string { return b.EraseFor(step.To.Attempt, from) })
+}
+
+// stop serves kv.OpStop.
+func (s *server) stop(ctx context.Context, none struct{}) (struct{}, error) {
+	if err := s.change(ctx, (*shard.Batch).Stop); !errors.Is(err, errStopped) {
+		return none, err
+	}
+	return none, nil
+}
+
+// vacate serves kv.OpVacate.
+func (s *server) vacate(_ context.Context, id uint64) (none struct{}, _ error) {
+	if group, ok := s.engine.(replicated); ok && id != 0 && group.Status().Group == id && s.backups.vacate != nil {
+		s.backups.vacate()
+	}
+	return none, nil
 }
 
 // changeByPages gives step one batch after another, until it has nowhere to go on from.

@@ -44,6 +44,8 @@ type Config struct {
 	Register func(*rpc.Server)
 	// Announce, if set, is called before the server accepts connections. Status is nil on PostgreSQL.
 	Announce func(ctx context.Context, server *rpc.Server, status func() replica.Status)
+	// Vacate must have the server stopped, and started again with an empty Dir. A restore calls it, and it must not wait.
+	Vacate func()
 
 	// Replicas are the addresses of an embedded shard's servers, and Address is
 	// this one's. Dir holds its data, or a PostgreSQL server's note of its last commit.
@@ -78,6 +80,7 @@ type server struct {
 	giving        chan struct{} // wakes the mover
 	history       history
 	counting      atomic.Pointer[slotCount]
+	backups       backups
 	wallClock     wallClock
 	seen          kv.InstantClock // of every state of its own shard that it has read or made
 	failing       atomic.Bool
@@ -109,6 +112,7 @@ func Run(ctx context.Context, config Config) error {
 	s.keyTurns = keyTurns{submit: s.writes.add, lines: map[kv.Key]*turnQueue{}}
 	s.lockWaits = lockWaits{submit: s.writes.add, unblock: s.unblock, queues: map[kv.Key][]*job{}}
 	s.resolver.due = make(chan struct{}, 1)
+	s.backups.cluster, s.backups.vacate = config.Credential.Cluster(), config.Vacate
 	s.history.dir = dir
 	s.history.last.Store(&last)
 	s.history.shard.Store(uint64(last.Shard))
@@ -148,7 +152,7 @@ func open(config Config, listener *rpc.Server, relay *relay) (engine.Engine, err
 	}
 	return embedded.Open(embedded.Config{
 		Dir: config.Dir, Address: config.Address, Replicas: config.Replicas, CacheBytes: config.CacheBytes,
-		Dialer: config.Dialer, Server: listener, Logger: config.Logger, Relay: relay.take,
+		Dialer: config.Dialer, Server: listener, KeepLog: keptLog, Logger: config.Logger, Relay: relay.take,
 	})
 }
 
@@ -169,6 +173,7 @@ func (s *server) serve(ctx context.Context, listener *rpc.Server, socket net.Lis
 	others.Go(func() { s.runResolver(work) })
 	others.Go(func() { s.runHunts(work) })
 	others.Go(func() { s.relay.run(work) })
+	others.Go(func() { s.runBackups(work) })
 	others.Go(func() { s.runHandOvers(work) })
 	broken := make(chan error, 1)
 	others.Go(func() { broken <- listener.Serve(socket) })

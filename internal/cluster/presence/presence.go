@@ -73,6 +73,12 @@ func Lineage(s replica.Status) uint64 {
 // ErrReplaced ends a server whose state is to be set aside.
 var ErrReplaced = errors.New("this server has been replaced, and its group is whole without it")
 
+// ErrVacated ends a server whose state is to be set aside for a restore. It keeps its place in its shard.
+var ErrVacated = errors.New("the store is being restored from a backup")
+
+// Vacate ends the server with ErrVacated.
+func (a *Agent) Vacate() { a.Stop(ErrVacated) }
+
 // Agent speaks for one manager or store server. A nil one does nothing.
 type Agent struct {
 	Member enrol.Member

@@ -55,7 +55,7 @@ func (c *Client) RestoreStore(ctx context.Context, store *kv.Client, backup io.R
 	if err != nil {
 		return err
 	}
-	return store.Restore(ctx, backup, func(ctx context.Context) error { return c.beginGeneration(ctx, Generation{Restored, seal}) })
+	return store.Restore(ctx, backup, func(ctx context.Context) error { return c.BeginRestored(ctx, seal) })
 }
 
 // recoverShard leaves the shard stopped if another does not answer, since that one may need a recovery

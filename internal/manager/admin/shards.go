@@ -89,6 +89,8 @@ type StoreHealth struct {
 	Reading bool `json:"reading,omitempty"`
 	// Asking is set while restored managers may yet learn of more shards from the machines.
 	Asking bool `json:"asking,omitempty"`
+	// Backup is nil unless the store has a continuous backup.
+	Backup *BackupHealth `json:"backup,omitempty"`
 }
 
 // Problem returns the gravest thing that is wrong, or "".

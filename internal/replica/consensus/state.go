@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -138,6 +139,11 @@ func (r Roster) after(data []byte) Roster {
 		r.Addresses[i] = string(rest)
 	}
 	return r
+}
+
+// CommandIn returns the command that an entry holds, if it holds one.
+func CommandIn(e *pb.Entry) (command []byte, is bool) {
+	return bytes.CutPrefix(e.Data, []byte{entryCommand})
 }
 
 func hasKind(e *pb.Entry, kind byte) bool { return len(e.Data) > 0 && e.Data[0] == kind }

@@ -37,6 +37,12 @@ func (db *DB) Export(ctx context.Context) (FileSet, error) {
 	return set, err
 }
 
+// ExportDir returns the directory with the files of an Export.
+func (db *DB) ExportDir(set FileSet) string { return db.path(outgoingDir, set.ID) }
+
+// FilesIn returns where the files of an Export must be put, to be opened with dir as Options.Dir.
+func FilesIn(dir string) string { return vfs.Default.PathJoin(dir, stateDir) }
+
 // Unexport removes the files of an Export.
 func (db *DB) Unexport(set FileSet) error { return db.fs.RemoveAll(db.path(outgoingDir, set.ID)) }
 

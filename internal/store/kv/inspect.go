@@ -63,6 +63,8 @@ type Inspection struct {
 	Seal []byte
 	// Restore says how far its latest restore has come.
 	Restore RestoreMark `cbor:",omitzero"`
+	// Backup says how far its continuous backup has come.
+	Backup BackupProgress `cbor:",omitzero"`
 }
 
 // Answered reports whether the shard is set up and gave its account.

@@ -113,7 +113,7 @@ var samples = []message{
 	}},
 	&Answer{Status: Elsewhere, Record: Record{1, []byte("v"), 2}, Map: &Map{Epoch: 3, Shards: [][]string{{"a", "b"}, {"c"}}, Moving: true}},
 	&Listing{Epoch: 1, From: Key{"s", "n"}, Slot: Slots},
-	&Page{Next: Listing{From: Key{Space: "s"}}, Entries: []Entry{{"n", Record{1, []byte("v"), 2}, Expiry{1, 2, 3}}}},
+	&Page{Next: Listing{From: Key{Space: "s"}}, Entries: []Entry{{"n", Record{1, []byte("v"), 2}, Expiry{1, 2, 3}, nil}, {Name: "locked", Parts: []byte{2, 1, 7}}}},
 }
 
 func blank(like message) message {

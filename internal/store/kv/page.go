@@ -37,6 +37,8 @@ type Entry struct {
 	Name string
 	Record
 	Expiry Expiry
+	// Parts are those of its row, such as an intent. Only a backup has them, and then the Revision may be 0.
+	Parts []byte
 }
 
 // Append appends the encoding of l.
@@ -61,6 +63,10 @@ func readListing(in *field.Reader) Listing {
 func (p *Page) Append(buf []byte) []byte {
 	buf = p.Next.Append(buf)
 	for _, e := range p.Entries {
+		// Parts go first, as a record with no name and no revision. A reader of release.Previous refuses that.
+		if len(e.Parts) > 0 {
+			buf = Record{Value: e.Parts}.append(field.AppendBytes(buf, ""))
+		}
 		buf = e.Expiry.append(e.append(field.AppendBytes(buf, e.Name)))
 	}
 	return buf
@@ -71,17 +77,38 @@ func (p *Page) Parse(b []byte) error {
 	in := field.Read(b)
 	*p = Page{Next: readListing(&in)}
 	for in.More() {
-		e := Entry{Name: string(in.Bytes()), Record: readRecord(&in), Expiry: readExpiry(&in)}
+		e := Entry{Name: string(in.Bytes()), Record: readRecord(&in)}
+		if e.Revision == 0 {
+			e = Entry{Parts: e.Value, Name: string(in.Bytes()), Record: readRecord(&in)}
+		}
+		e.Expiry = readExpiry(&in)
 		w := Write{Key: Key{p.Next.From.Space, e.Name}, Value: e.Value, Expiry: e.Expiry}
+		if w.Key.Pinned() {
+			// A lock holds a whole key and a whole record, so it may be over their limits.
+			w.Key.Name, w.Value = e.Name[:min(len(e.Name), MaxName)], nil
+		}
 		if err := w.Validate(); err != nil {
 			return err
 		}
-		if e.Revision == 0 || e.Age < 0 || e.Age > 10*MaxExpiry {
+		if e.Revision == 0 && e.Parts == nil || e.Age < 0 || e.Age > 10*MaxExpiry {
 			return fmt.Errorf("%w: a record has revision %d and age %v", ErrInvalid, e.Revision, e.Age)
 		}
 		p.Entries = append(p.Entries, e)
 	}
 	return in.End()
+}
+
+// ByOwner splits the page among the shards that own its records in m.
+func (p *Page) ByOwner(m *Map) map[int]*Page {
+	parts := map[int]*Page{}
+	for _, e := range p.Entries {
+		shard := m.Owner(p.Key(e).Slot())
+		if parts[shard] == nil {
+			parts[shard] = &Page{Next: p.Next}
+		}
+		parts[shard].Entries = append(parts[shard].Entries, e)
+	}
+	return parts
 }
 
 // Reread replaces the entries of the locked keys, which are in the page's order, by what get returns

@@ -73,7 +73,7 @@ func (c *Client) Restore(ctx context.Context, backup io.ReadSeeker, beginGenerat
 	if err := readBackup(io.TeeReader(backup, hash), func(*Page) error { return nil }); err != nil {
 		return err
 	}
-	topology, err := c.awaitShards(ctx, m)
+	topology, err := c.AwaitShards(ctx, m)
 	if err != nil {
 		return err
 	}
@@ -105,8 +105,8 @@ func (c *Client) Restore(ctx context.Context, backup io.ReadSeeker, beginGenerat
 	return r.advanceAll(ctx, Opened)
 }
 
-// awaitShards returns the accounts of all the shards of m.
-func (c *Client) awaitShards(ctx context.Context, m *Map) (*Topology, error) {
+// AwaitShards returns the accounts of all the shards of m.
+func (c *Client) AwaitShards(ctx context.Context, m *Map) (*Topology, error) {
 	draw := func() Topology {
 		return DiscoverTopology(m, c.Inspector(ctx))
 	}
@@ -176,13 +176,9 @@ func (r *restore) load(ctx context.Context, backup io.ReadSeeker) error {
 		return err
 	}
 	err := readBackup(backup, func(p *Page) error {
-		parts, present := map[int][]Entry{}, r.shards.Present()
-		for _, e := range p.Entries {
-			shard := slices.Index(present, r.shards.Owner(p.Key(e).Slot()))
-			parts[shard] = append(parts[shard], e)
-		}
-		for shard, entries := range parts {
-			part, next := Page{Next: p.Next, Entries: entries}, r.marks[shard]
+		for owner, part := range p.ByOwner(r.shards) {
+			shard := slices.Index(r.shards.Present(), owner)
+			next := r.marks[shard]
 			next.Pages++
 			if err := r.step(ctx, shard, RestoreStep{To: next, Page: part.Append(nil)}); err != nil {
 				return err

@@ -6,6 +6,7 @@
 // The rows, by the first byte of their keys:
 //
 //	a giver              how far the latest move from that shard has come
+//	b                    how far the continuous backup has come
 //	c                    settings: map, floor and owned slots
 //	d id                 the key of a record that changed while it was being moved
 //	h                    head: format, revision counter, time, instant, progress of expiry

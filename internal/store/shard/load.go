@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/field"
 	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/store/kv"
 )
@@ -29,15 +30,18 @@ func (b *Batch) load(load kv.Load, today time.Time) (kv.Status, error) {
 			return 0, err
 		}
 	}
-	s := &b.settings
 	switch {
 	case len(load.Page) > 2*kv.MaxValue:
 		return 0, fmt.Errorf("cannot load %d bytes", len(load.Page))
-	case !s.held:
+	case !b.settings.held:
 		return kv.Elsewhere, nil
 	case b.full:
 		return kv.Full, nil
 	}
+	return b.loadPage(&page, today), nil
+}
+
+func (b *Batch) loadPage(page *kv.Page, today time.Time) kv.Status {
 	// The old store gave out revisions after the backup too, but fewer than one a microsecond.
 	b.head.revision = max(b.head.revision, uint64(today.UnixMicro()))
 	keys := make([]string, len(page.Entries))
@@ -46,8 +50,8 @@ func (b *Batch) load(load kv.Load, today time.Time) (kv.Status, error) {
 	}
 	b.fetch(slices.Clone(keys))
 	for i, e := range page.Entries {
-		if !s.awaits(page.Key(e).Slot()) {
-			return kv.Elsewhere, nil
+		if !b.settings.awaits(page.Key(e).Slot()) {
+			return kv.Elsewhere
 		}
 		if page.Key(e).Space == kv.TxnSpace && e.Expiry.TrimAfter > 0 {
 			continue // A pending transaction must abort, since the locks that it took after the backup are lost.
@@ -58,7 +62,10 @@ func (b *Batch) load(load kv.Load, today time.Time) (kv.Status, error) {
 			// the backup is lost, so the holder must see that it was interrupted.
 			e.Revision = b.nextID()
 		}
-		b.put(keys[i], b.stored(keys[i]), e.Record, e.Expiry)
+		var more parts
+		in := field.Read(e.Parts)
+		b.check(keys[i], more.readParts(&in))
+		b.putWith(keys[i], b.stored(keys[i]), e.Record, e.Expiry, more)
 	}
-	return kv.OK, nil
+	return kv.OK
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -27,14 +28,23 @@ func Copy(reader engine.Reader, visit func(*kv.Page) error) error {
 		return errors.New("the store is being restored")
 	}
 	held := whole.settings.owned.with(whole.settings.leaving)
-	for _, space := range whole.Spaces() {
+	return cmp.Or(whole.err, CopySpans(reader, nil, held, func(page *kv.Page, _ *View) error { return visit(page) }))
+}
+
+// CopySpans visits the records in some slots of the given spaces, or of all if those are nil. Each page comes with the view that read it.
+func CopySpans(reader engine.Reader, spaces []string, held []kv.Span, visit func(*kv.Page, *View) error) error {
+	whole := NewView(reader, nil)
+	if spaces == nil {
+		spaces = whole.Spaces()
+	}
+	for _, space := range spaces {
 		for _, span := range held {
 			for next := (kv.Listing{From: kv.Key{Space: space}, Slot: span.From}); next.Slot < span.To; {
 				// A view keeps the rows that it has read, so each page gets a new one.
-				v := &View{reader: reader, rows: map[string][]byte{}, head: whole.head, generation: whole.generation, err: whole.err}
+				v := &View{reader: reader, rows: map[string][]byte{}, head: whole.head, generation: whole.generation, copying: true, err: whole.err}
 				page := v.Page(next, span.To)
 				if v.err == nil && len(page.Entries) > 0 {
-					v.err = visit(&page)
+					v.err = visit(&page, v)
 				}
 				if v.err != nil {
 					return v.err

@@ -26,6 +26,8 @@ type View struct {
 	// reading is the engine's, and last is the mark of the last batch that the rows held when they were read.
 	reading engine.Reading
 	last    kv.Mark
+	// copying makes pages carry the parts of their rows, and the rows that have only parts.
+	copying bool
 	err     error
 	// Locked are the keys with intents that Page has met. What it shows of them may be out of date.
 	Locked []kv.Key
@@ -188,7 +190,7 @@ func (v *View) Page(l kv.Listing, end int) kv.Page {
 		key, err := splitKey(row.Key)
 		v.check(row.Key, err)
 		v.check(row.Key, s.parse(row.Value))
-		if v.visible(s).Revision != 0 {
+		if v.visible(s).Revision != 0 || v.copying && s.intent != nil {
 			held, page.Entries = append(held, s), append(page.Entries, kv.Entry{Name: key.Name, Expiry: s.expiry})
 		}
 		if s.intent != nil {
@@ -206,6 +208,9 @@ func (v *View) Page(l kv.Listing, end int) kv.Page {
 	v.fetch(tails)
 	for i, s := range held {
 		page.Entries[i].Record = v.record(s)
+		if v.copying {
+			page.Entries[i].Parts = s.appendParts(nil)
+		}
 	}
 	return page
 }

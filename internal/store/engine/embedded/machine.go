@@ -14,7 +14,6 @@ import (
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/pace"
 	"github.com/placewell/placewell/internal/store/engine"
-	"github.com/placewell/placewell/internal/store/kv"
 )
 
 const (
@@ -91,28 +90,19 @@ func (m *machine) Restore(state pebble.Reader) error {
 // Apply stops the replica at a command that it cannot read. Only a store writes
 // commands, and to skip one that others apply would split the shard.
 func (m *machine) Apply(_ *pebble.Batch, index uint64, encoded []byte) (any, error) {
-	in := field.Read(encoded)
-	format := in.Uint()
-	if format == 0 || format > kv.RowFormat {
-		return nil, fmt.Errorf("command %d has format %d, and this program knows only up to %d", index, format, kv.RowFormat)
-	}
-	base, stamp, drop := in.Bytes(), in.Bytes(), keyRange{string(in.Bytes()), string(in.Bytes())}
-	var fresh []byte
-	if format >= newRowsFormat {
-		fresh = in.Bytes()
-	}
-	if in.Failed() {
-		return nil, fmt.Errorf("command %d: %w", index, in.End())
+	c, err := ParseCommand(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("command %d: %w", index, err)
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if !bytes.Equal(base, m.stamp) {
+	if !bytes.Equal(c.base, m.stamp) {
 		return errOvertaken, nil
 	}
-	if err := m.young.add(in.Rest(), fresh, drop); err != nil {
+	if err := m.young.add(c.rows, c.fresh, c.drop); err != nil {
 		return nil, fmt.Errorf("command %d: %w", index, err)
 	}
-	m.stamp, m.whole = stamp, int32(len(m.young.versions))
+	m.stamp, m.whole = c.stamp, int32(len(m.young.versions))
 	return nil, nil
 }
 

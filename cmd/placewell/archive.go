@@ -1,0 +1,218 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/gateway/ledger"
+	"github.com/placewell/placewell/internal/store/archive"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/restore"
+)
+
+// This file has the commands of the store's continuous backup.
+
+// A bucket's keys come from the environment, since any user of a host can read a command's arguments.
+const (
+	accessKeyEnv = "PLACEWELL_S3_ACCESS_KEY"
+	secretKeyEnv = "PLACEWELL_S3_SECRET_KEY"
+)
+
+// firstBaseWithin is how long `backup start` waits for the backup to be whole.
+const firstBaseWithin = 15 * time.Second
+
+const targetHelp = `TARGET is a directory that this host and every store server have mounted at the same path, or an
+S3-compatible bucket, as https://HOST/BUCKET/PREFIX?region=REGION. A bucket's keys are read from
+$` + accessKeyEnv + ` and $` + secretKeyEnv + `.`
+
+// isArchive tells the target of a continuous backup from the file of `backup store`.
+func isArchive(location string) bool {
+	info, err := os.Stat(location)
+	return strings.Contains(location, "://") || err == nil && info.IsDir()
+}
+
+func openArchive(location string) (_ *archive.Archive, target kv.BackupTarget, err error) {
+	if strings.Contains(location, "://") {
+		target = kv.BackupTarget{Location: location, AccessKey: os.Getenv(accessKeyEnv), SecretKey: os.Getenv(secretKeyEnv)}
+	} else if target.Location, err = filepath.Abs(location); err != nil || !isArchive(location) {
+		return nil, target, fmt.Errorf("%s is neither a directory nor a URL", location)
+	}
+	opened, err := archive.Open(target)
+	if errors.Is(err, archive.ErrNoKeys) {
+		err = fmt.Errorf("%w; set $%s and $%s", err, accessKeyEnv, secretKeyEnv)
+	}
+	return opened, target, err
+}
+
+// endingInTarget checks a URL before the command is logged, since a wrong one may have a key in it.
+func endingInTarget(count int) cobra.PositionalArgs {
+	return cobra.MatchAll(cobra.ExactArgs(count), func(_ *cobra.Command, args []string) (err error) {
+		if last := args[count-1]; isArchive(last) {
+			_, _, err = openArchive(last)
+		}
+		return err
+	})
+}
+
+func startBackupCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "start TARGET", Short: "Back the store up continuously, so that it can be restored to any second", Args: endingInTarget(1)}
+	cmd.Long = cmd.Short + ".\nRun it again to change the target, its keys or the retention.\n\n" + targetHelp
+	retention := cmd.Flags().Duration("retention", 7*24*time.Hour, "how far back the store can be restored")
+	return operate(cmd, func(ctx context.Context, o operator) error {
+		if *retention < time.Minute {
+			return errors.New("--retention must be at least 1m")
+		}
+		opened, target, err := openArchive(o.args[0])
+		if err != nil {
+			return err
+		}
+		if err := opened.Claim(ctx, o.Dialer.Credential.Cluster()); err != nil {
+			return err
+		}
+		if err := o.PlanBackup(ctx, kv.BackupPlan{Target: target, Retention: *retention}); err != nil {
+			return err
+		}
+		return o.awaitBackup(ctx)
+	})
+}
+
+// awaitBackup gives the shards a while to show whether they can use the target.
+func (o operator) awaitBackup(ctx context.Context) error {
+	for end := time.Now().Add(firstBaseWithin); sleep.For(ctx, 200*time.Millisecond); {
+		status, err := o.Status(ctx)
+		switch backup := status.Store.Backup; {
+		case err != nil || backup == nil:
+			return err
+		case backup.Problem != "":
+			return fmt.Errorf("the backup is started, and the shards will keep trying, but %s", backup.Problem)
+		case !backup.Copying || time.Now().After(end):
+			return o.report(nil, "backing up to "+backup.String())
+		}
+	}
+	return ctx.Err()
+}
+
+func stopBackupCommand() *cobra.Command {
+	return operate(&cobra.Command{
+		Use: "stop", Short: "Stop the continuous backup, and leave what it has written", Args: cobra.NoArgs,
+	}, func(ctx context.Context, o operator) error {
+		return o.report(o.PlanBackup(ctx, kv.BackupPlan{}), "the continuous backup is stopped")
+	})
+}
+
+// pastFlags choose an instant of a continuous backup, and where to build the store as it was then.
+type pastFlags struct {
+	at      kv.Instant
+	scratch string
+}
+
+func addPastFlags(cmd *cobra.Command) *pastFlags {
+	f := new(pastFlags)
+	cmd.Flags().Func("at", "a `time` such as 2027-01-08T15:04:05Z (default the latest that the backup has)", func(text string) error {
+		at, err := time.Parse(time.RFC3339, text)
+		if err != nil {
+			return errors.New("give a date, a time and a zone, as in 2027-01-08T15:04:05Z or 2027-01-08T16:04:05+01:00")
+		}
+		f.at = max(kv.InstantOf(at), 1)
+		return nil
+	})
+	cmd.Flags().StringVar(&f.scratch, "scratch", "", "a `directory` with room for one copy of the store (default $TMPDIR)")
+	return f
+}
+
+func verifyBackupCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "verify TARGET", Short: "Check all of a continuous backup, and rehearse a restore", Args: endingInTarget(1)}
+	cmd.Long = cmd.Short + ". It needs no cluster.\n\n" + targetHelp
+	flags := addPastFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		return flags.withPast(cmd.Context(), args[0], func(past *restore.Past, opened *archive.Archive, catalog archive.Catalog) error {
+			for _, chain := range catalog {
+				if err := opened.Verify(cmd.Context(), chain); err != nil {
+					return err
+				}
+			}
+			for _, window := range catalog.Windows() {
+				fmt.Fprintln(cmd.OutOrStdout(), window)
+			}
+			if err := catalog.CheckGaps(); err != nil {
+				return err
+			}
+			fmt.Fprintln(cmd.OutOrStdout(), "the backup is whole, and restores the store as of", past.At)
+			return nil
+		})
+	}
+	return cmd
+}
+
+func (f *pastFlags) withPast(ctx context.Context, location string, use func(*restore.Past, *archive.Archive, archive.Catalog) error) error {
+	opened, _, err := openArchive(location)
+	if err != nil {
+		return err
+	}
+	catalog, err := opened.Catalog(ctx)
+	if err != nil {
+		return err
+	}
+	past, err := restore.Fetch(ctx, opened, catalog, f.at, f.scratch)
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(past, opened, catalog), past.Close())
+}
+
+// archiveRestorer adds to `restore store` the flags for a continuous backup, and returns what restores one.
+func archiveRestorer(cmd *cobra.Command) func(context.Context, operator, *kv.Client) error {
+	flags := addPastFlags(cmd)
+	replace := cmd.Flags().Bool("replace", false, "stop and replace shards that have been written to; their servers set the old state aside")
+	acceptLoss := cmd.Flags().Bool("accept-data-loss", false, "restore although the last writes and idempotency keys were never backed up")
+	return func(ctx context.Context, o operator, store *kv.Client) error {
+		opened, _, err := openArchive(o.args[0])
+		if err != nil {
+			return err
+		}
+		order := restore.Store{
+			From: opened, At: flags.at, Scratch: flags.scratch, Replace: *replace, AcceptLoss: *acceptLoss, KeySpace: ledger.Space,
+			Client: store, Dialer: o.Dialer, BeginGeneration: o.BeginRestored, Say: func(step string) { fmt.Fprintln(o.out, step) },
+		}
+		return order.Run(ctx)
+	}
+}
+
+func restoreTableCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "table TABLE TARGET --as NAME", Short: "Bring a table back from a continuous backup, beside the live one", Args: endingInTarget(2)}
+	cmd.Long = cmd.Short + ".\n\n" + targetHelp
+	flags := addPastFlags(cmd)
+	as := cmd.Flags().String("as", "", "the `name` of the new table")
+	_ = cmd.MarkFlagRequired("as") // It exists.
+	return operate(cmd, func(ctx context.Context, o operator) error {
+		_, err := o.table(ctx, o.args[0])
+		into, asErr := o.table(ctx, *as)
+		if err = cmp.Or(err, asErr); err != nil {
+			return err
+		}
+		if *as == o.args[0] || into.Number != nil {
+			return fmt.Errorf("the program uses the table %s; give --as a name of its own", *as)
+		}
+		store, err := o.store(ctx)
+		if err != nil {
+			return err
+		}
+		defer store.Close()
+		return flags.withPast(ctx, o.args[1], func(past *restore.Past, _ *archive.Archive, _ archive.Catalog) error {
+			records, err := past.CopyTable(ctx, o.args[0], store, *as)
+			if records == 0 {
+				return cmp.Or(err, fmt.Errorf("table %s had no records as of %v", o.args[0], past.At))
+			}
+			return o.report(errors.Join(err, o.NoteTable(ctx, *as)), fmt.Sprintf("%s has the %d records of %s as of %v", *as, records, o.args[0], past.At))
+		})
+	})
+}

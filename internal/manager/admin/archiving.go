@@ -1,0 +1,59 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+const (
+	// OpPlanBackup starts, changes or stops the store's continuous backup.
+	OpPlanBackup = rpc.Op[kv.BackupPlan, struct{}](130)
+	// OpNoteTable says that records were put into a table from a backup, so that the managers read which schemas it has.
+	OpNoteTable = rpc.Op[string, struct{}](131)
+)
+
+// BackupHealth describes the store's continuous backup.
+type BackupHealth struct {
+	Target    string `json:"target"`
+	Retention string `json:"retention"`
+	// AgeSeconds is how long ago the last instant is to which every shard that serves can be restored.
+	// While some shard is Copying, it counts from the start of the backup.
+	AgeSeconds float64 `json:"age_seconds"`
+	// Copying means that the target does not have all the files of some shard yet.
+	Copying bool   `json:"copying,omitempty"`
+	Problem string `json:"problem,omitempty"`
+}
+
+// String gives the state in a few words, apart from any problem.
+func (h *BackupHealth) String() string {
+	state := fmt.Sprintf("%.0f s old", h.AgeSeconds)
+	if h.Copying {
+		state = "not whole until every shard's files are copied"
+	}
+	return fmt.Sprintf("%s, kept for %s, %s", h.Target, h.Retention, state)
+}
+
+// PlanBackup replaces the plan of the continuous backup. The zero plan stops it.
+func (c *Client) PlanBackup(ctx context.Context, plan kv.BackupPlan) error {
+	return c.withLeader(ctx, func(conn *rpc.Conn, leader string) error {
+		err := requireUpgraded("a continuous backup", leader, conn.Release())
+		if err == nil {
+			_, err = OpPlanBackup.Call(ctx, conn, plan)
+		}
+		return err
+	})
+}
+
+// NoteTable has the managers read which schemas a table's records have.
+func (c *Client) NoteTable(ctx context.Context, name string) error {
+	_, err := call(ctx, c, OpNoteTable, name)
+	return err
+}
+
+// BeginRestored begins the generation of a store that is being restored from a backup with the given seal.
+func (c *Client) BeginRestored(ctx context.Context, seal []byte) error {
+	return c.beginGeneration(ctx, Generation{Restored, seal})
+}

@@ -1,0 +1,153 @@
+package manager
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/release"
+	"github.com/placewell/placewell/internal/cluster/schema"
+	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/manager/records"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// The managers keep the plan of the continuous backup, and repeat it to every store server. So a server that
+// has restarted, or has just been given a seat, needs no flag, and the target's keys are on no store's disk.
+
+const backupKey = records.Key[storedPlan]("backup-plan")
+
+// backupLate is the age at which a backup is a problem. It leaves room for an election, and for a look that is a few seconds old.
+const backupLate = 10 * time.Second
+
+type storedPlan struct {
+	// Store is the only one that the plan is for. A drill that restores the managers beside the
+	// real ones has another, and so does not write to the real backup.
+	Store uint64
+	// Plan has no secret key. Sealed is that key, under the managers' credential.
+	Plan   kv.BackupPlan
+	Sealed []byte
+}
+
+// planBackup serves admin.OpPlanBackup.
+func (r *leaderState) planBackup(ctx context.Context, plan kv.BackupPlan) (none struct{}, _ error) {
+	defer r.stores.work.Ring()
+	shards := r.stores.shards.Load()
+	switch {
+	case plan == kv.BackupPlan{}:
+		return none, r.commit(backupKey.Delete())
+	case !r.upgraded():
+		return none, fmt.Errorf("a continuous backup needs every manager to run %s", release.Current)
+	case shards == nil:
+		return none, errors.New("the cluster has no store")
+	}
+	if err := r.stores.client.RequireEmbedded(ctx, shards); err != nil {
+		return none, errors.New(err.Error()) // A refusal would be repeated without end.
+	}
+	sealed := r.Authority.Seal([]byte(plan.Target.SecretKey))
+	plan.Given, plan.Target.SecretKey = kv.InstantOf(time.Now()), ""
+	return none, r.commit(backupKey.Set(storedPlan{shards.Store(), plan, sealed}))
+}
+
+// backupPlan returns the plan, which is zero if there is none. An error says why it cannot be carried out.
+func (s *stores) backupPlan(shards *kv.Map) (kv.BackupPlan, error) {
+	stored, err := backupKey.Get(s.leaderState.group.State())
+	if err != nil || stored.Plan.Given == 0 {
+		return kv.BackupPlan{}, err
+	}
+	secret, err := s.leaderState.Authority.Unseal(stored.Sealed)
+	if err != nil || stored.Store != shards.Store() {
+		return stored.Plan, errors.New("it was started for another store, or under another manager.json; run `placewell backup start` again")
+	}
+	stored.Plan.Target.SecretKey = string(secret)
+	return stored.Plan, nil
+}
+
+// spreadBackupPlan gives every server the plan. If there is none, it says so to the servers of shards that think otherwise.
+func (s *stores) spreadBackupPlan(ctx context.Context) error {
+	topology := s.latest()
+	if topology == nil || topology.Map == nil {
+		return nil
+	}
+	plan, err := s.backupPlan(topology.Map)
+	if err != nil {
+		return nil //nolint:nilerr // Status shows it.
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookEvery)
+	defer cancel()
+	var calls sync.WaitGroup
+	for i, in := range topology.Shards {
+		for _, address := range topology.Map.Shards[i] {
+			if plan.Given != 0 || in.Backup.Plan != 0 {
+				// A server that is away needs no plan, and a shard that has none shows in the backup's age.
+				calls.Go(func() { _ = s.client.PlanBackup(ctx, address, plan) })
+			}
+		}
+	}
+	calls.Wait()
+	return nil
+}
+
+// backupHealth returns nil if no continuous backup is planned.
+func (s *stores) backupHealth(topology *kv.Topology) *admin.BackupHealth {
+	if topology == nil || topology.Map == nil {
+		return nil
+	}
+	plan, err := s.backupPlan(topology.Map)
+	if plan.Given == 0 {
+		return nil
+	}
+	h := judgeBackup(plan, topology, time.Now())
+	if err != nil {
+		h.Problem = err.Error()
+	}
+	return h
+}
+
+func judgeBackup(plan kv.BackupPlan, topology *kv.Topology, now time.Time) *admin.BackupHealth {
+	h := &admin.BackupHealth{Target: plan.Target.Location, Retention: plan.Retention.String()}
+	for _, i := range topology.Map.Present() {
+		in := topology.Shards[i]
+		if !in.Answered() || in.Held || in.Stopped {
+			continue // It commits nothing, and is reported for itself.
+		}
+		logged, restorable := plan.Given, plan.Given
+		if in.Backup.Plan == plan.Given {
+			logged = max(logged, in.Backup.Instant)
+		}
+		if in.Backup.Plan == plan.Given && in.Backup.Base != 0 {
+			restorable = logged
+		} else {
+			h.Copying = true
+		}
+		h.AgeSeconds = max(h.AgeSeconds, now.Sub(restorable.Time()).Seconds())
+		switch lag := now.Sub(logged.Time()); {
+		case in.Members == nil:
+			h.Problem = topology.Name(i) + " is on PostgreSQL, which leaves continuous backup to the database's own tools"
+		case in.Backup.Plan == plan.Given && in.Backup.Problem != "":
+			h.Problem = topology.Name(i) + ": " + in.Backup.Problem
+		case lag > backupLate && h.Problem == "":
+			h.Problem = fmt.Sprintf("%s has shipped nothing that is later than %v", topology.Name(i), logged)
+		}
+	}
+	return h
+}
+
+// noteCopiedTable serves admin.OpNoteTable. It makes the seals claim more of a table than the log does, so its records are read again.
+func (r *leaderState) noteCopiedTable(ctx context.Context, name string) (none struct{}, _ error) {
+	topology, err := r.stores.discover(ctx)
+	if err != nil {
+		return none, err
+	}
+	return none, r.stores.reseal(ctx, slices.Clone(topology.Shards), func(old seal) seal {
+		holds := schema.Holdings{}
+		maps.Copy(holds, old.Holds)
+		holds[name] = append(holds[name], []schema.Form{{}})
+		old.Holds, old.Survey = holds, 0
+		return old
+	})
+}

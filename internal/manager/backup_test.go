@@ -1,0 +1,33 @@
+package manager
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+func TestABackupIsAsOldAsItsLastRestorableInstant(t *testing.T) {
+	t.Parallel()
+	now := time.Unix(1_800_000_000, 0)
+	ago := func(seconds time.Duration) kv.Instant { return kv.InstantOf(now.Add(-seconds * time.Second)) }
+	plan, shards := kv.BackupPlan{Given: ago(600)}, &kv.Map{Epoch: 1, Shards: [][]string{{"127.0.0.1:1"}}}
+	for name, c := range map[string]struct {
+		progress kv.BackupProgress
+		age      float64
+		problem  string
+	}{
+		"well":     {kv.BackupProgress{Plan: plan.Given, Base: 1, Instant: ago(1)}, 1, ""},
+		"copying":  {kv.BackupProgress{Plan: plan.Given, Instant: ago(1)}, 600, ""},
+		"hanging":  {kv.BackupProgress{Plan: plan.Given, Base: 1, Instant: ago(30)}, 30, "has shipped nothing"},
+		"full":     {kv.BackupProgress{Plan: plan.Given, Base: 1, Instant: ago(2), Problem: "no space"}, 2, "no space"},
+		"old plan": {kv.BackupProgress{Plan: 1, Base: 1, Instant: ago(1)}, 600, "has shipped nothing"},
+	} {
+		in := kv.Inspection{Settings: kv.Settings{Map: shards}, Members: shards.Shards[0], Backup: c.progress}
+		h := judgeBackup(plan, &kv.Topology{Map: shards, Shards: []kv.Inspection{in}}, now)
+		if h.AgeSeconds != c.age || !strings.Contains(h.Problem, c.problem) || (h.Problem == "") != (c.problem == "") {
+			t.Errorf("%s: the age is %v, and the problem %q", name, h.AgeSeconds, h.Problem)
+		}
+	}
+}

@@ -1,0 +1,81 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/url"
+	"path"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// A bucket keeps objects under a prefix in an S3-compatible service.
+type bucket struct {
+	client       minio.Core
+	name, prefix string
+}
+
+// openBucket gives the library its keys, endpoint and region, so that it looks nothing up by itself.
+// Its errors do not repeat the URL, which may have a key in it by mistake.
+func openBucket(target kv.BackupTarget) (*bucket, error) {
+	location, err := url.Parse(target.Location)
+	if err != nil || location.Scheme != "https" && location.Scheme != "http" {
+		return nil, errors.New("a backup's target must be an absolute path, or a URL such as https://HOST/BUCKET/PREFIX?region=REGION")
+	}
+	name, prefix, _ := strings.Cut(strings.Trim(location.Path, "/"), "/")
+	query := location.Query()
+	region := cmp.Or(query.Get("region"), "us-east-1")
+	query.Del("region")
+	switch {
+	case location.User != nil || len(query) > 0:
+		return nil, errors.New("a backup's URL is shown in `status`, so it may have no user, and no parameter but region")
+	case name == "":
+		return nil, errors.New("a backup's URL must name a bucket, as in https://HOST/BUCKET")
+	case target.AccessKey == "" || target.SecretKey == "":
+		return nil, ErrNoKeys
+	}
+	client, err := minio.NewCore(location.Host, &minio.Options{
+		Creds:  credentials.NewStaticV4(target.AccessKey, target.SecretKey, ""),
+		Secure: location.Scheme == "https", Region: region, MaxRetries: 3,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &bucket{*client, name, prefix}, nil
+}
+
+func (b *bucket) put(ctx context.Context, name string, content io.Reader, size int64) error {
+	_, err := b.client.Client.PutObject(ctx, b.name, path.Join(b.prefix, name), content, size, minio.PutObjectOptions{DisableMultipart: true})
+	return err
+}
+
+func (b *bucket) get(ctx context.Context, name string) (io.ReadCloser, error) {
+	content, _, _, err := b.client.GetObject(ctx, b.name, path.Join(b.prefix, name), minio.GetObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		err = fmt.Errorf("%s: %w", name, fs.ErrNotExist)
+	}
+	return content, err
+}
+
+func (b *bucket) list(ctx context.Context, folder string) (names []string, _ error) {
+	within := func(folder string) string { return strings.TrimPrefix(path.Join(b.prefix, folder)+"/", "/") }
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: within(folder), Recursive: true}) {
+		if object.Err != nil {
+			return nil, object.Err
+		}
+		names = append(names, strings.TrimPrefix(object.Key, within("")))
+	}
+	return names, ctx.Err() // The library ends a cancelled listing as if it were whole.
+}
+
+func (b *bucket) remove(ctx context.Context, name string) error {
+	return b.client.RemoveObject(ctx, b.name, path.Join(b.prefix, name), minio.RemoveObjectOptions{})
+}

@@ -1,0 +1,62 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/placewell/placewell/internal/base/durable"
+)
+
+// A directory keeps each object as a file.
+type directory string
+
+func (d directory) put(_ context.Context, name string, content io.Reader, _ int64) error {
+	target := filepath.Join(string(d), name)
+	if err := os.MkdirAll(filepath.Dir(target), 0o750); err != nil {
+		return err
+	}
+	file, err := renameio.NewPendingFile(target, renameio.WithTempDir(filepath.Dir(target)), renameio.WithPermissions(0o644))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Cleanup() }() // The error that matters is the write's.
+	if _, err := io.Copy(file, content); err != nil {
+		return err
+	}
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return durable.Names(target)
+}
+
+func (d directory) get(_ context.Context, name string) (io.ReadCloser, error) {
+	return os.Open(filepath.Join(string(d), name))
+}
+
+func (d directory) list(_ context.Context, folder string) (names []string, err error) {
+	err = fs.WalkDir(os.DirFS(string(d)), path.Clean(folder), func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			names = append(names, name)
+		}
+		return unlessAbsent(err)
+	})
+	return names, err
+}
+
+func (d directory) remove(_ context.Context, name string) error {
+	return unlessAbsent(os.Remove(filepath.Join(string(d), name)))
+}
+
+func unlessAbsent(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,128 @@
+package store_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/gateway/ledger"
+	"github.com/placewell/placewell/internal/store/archive"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/memory"
+	"github.com/placewell/placewell/internal/store/restore"
+	"github.com/placewell/placewell/internal/transport/pki"
+)
+
+// archived is a cluster with a continuous backup.
+type archived struct {
+	*cluster
+	plan    kv.BackupPlan
+	archive *archive.Archive
+}
+
+func (c *cluster) startBackup(target kv.BackupTarget) *archived {
+	c.t.Helper()
+	a := &archived{c, kv.BackupPlan{Given: 1, Target: target, Retention: time.Hour}, must.Have(archive.Open(target))(c.t)}
+	must.Pass(c.t, a.archive.Claim(c.t.Context(), c.dialer(pki.Admin, clientHost).Credential.Cluster()))
+	c.raiseFormat()
+	a.awaitShipped()
+	return a
+}
+
+func (c *cluster) backupDirectory() kv.BackupTarget {
+	return kv.BackupTarget{Location: c.dir + "/backup"}
+}
+
+// progress gives a shard's servers the plan, as the manager does, and returns its leader's progress.
+func (a *archived) progress(shard int) kv.BackupProgress {
+	for _, address := range a.shards.Shards[shard] {
+		ctx, cancel := context.WithTimeout(a.t.Context(), time.Second)
+		_ = a.manager.PlanBackup(ctx, address, a.plan) // The server may be down.
+		cancel()
+	}
+	return a.manager.Inspect(a.t.Context(), a.shards.Shards[shard]).Backup
+}
+
+// awaitShipped returns the present instant, once the store can be restored to it.
+func (a *archived) awaitShipped() kv.Instant {
+	a.t.Helper()
+	var now kv.Instant
+	for _, shard := range a.shards.Present() {
+		must.Eventually(a.t, "the shard has a base", func() bool { return a.progress(shard).Base != 0 })
+		now = kv.InstantOf(time.Now())
+	}
+	for _, shard := range a.shards.Present() {
+		must.Eventually(a.t, "the shard's log is shipped", func() bool { return a.progress(shard).Instant >= now })
+	}
+	return now
+}
+
+func (a *archived) catalog() archive.Catalog { return must.Have(a.archive.Catalog(a.t.Context()))(a.t) }
+
+// tablesAt returns a store in memory that has some spaces as they were at an instant.
+func (a *archived) tablesAt(at kv.Instant, spaces ...string) kv.Store {
+	a.t.Helper()
+	past, into := must.Have(restore.Fetch(a.t.Context(), a.archive, a.catalog(), at, a.dir))(a.t), memory.New()
+	for _, space := range spaces {
+		must.Have(past.CopyTable(a.t.Context(), space, into, space))(a.t)
+	}
+	must.Pass(a.t, past.Close())
+	return into
+}
+
+// restoreInto runs an order with the parts that the command fills in.
+func (a *archived) restoreInto(ctx context.Context, c *cluster, order restore.Store) error {
+	order.From, order.Scratch, order.KeySpace = a.archive, c.dir, ledger.Space
+	order.Client, order.Dialer = c.client(pki.Admin), c.dialer(pki.Admin, clientHost)
+	if order.BeginGeneration == nil {
+		order.BeginGeneration = func(ctx context.Context, _ []byte) error { return c.beginGeneration(ctx) }
+	}
+	if order.Say == nil {
+		order.Say = func(string) {}
+	}
+	return order.Run(ctx)
+}
+
+// roundKeys are written together, by one transaction in each round.
+func roundKeys() (keys []kv.Key) {
+	for i := range 12 {
+		keys = append(keys, kv.Key{Space: "rounds", Name: fmt.Sprint(i)})
+	}
+	return keys
+}
+
+// rounds runs transactions one after another, and notes the instant at which each was known to have committed.
+type rounds struct {
+	t         *testing.T
+	client    *kv.Client
+	committed []kv.Instant
+}
+
+func (r *rounds) run(count int) {
+	r.t.Helper()
+	for want := len(r.committed) + count; len(r.committed) < want; {
+		x := beginIn(r.t, r.client, len(r.committed)*7919%kv.Slots)
+		x.put(fmt.Sprint(len(r.committed)+1), roundKeys()...)
+		must.Pass(r.t, x.commit())
+		r.committed = append(r.committed, r.client.Instant())
+	}
+}
+
+// wantAsOf requires all the keys to show one round: the last that had committed by the instant, or the one that was committing.
+func (r *rounds) wantAsOf(s kv.Store, at kv.Instant) {
+	r.t.Helper()
+	ended, _ := slices.BinarySearch(r.committed, at+1)
+	got := string(must.Have(s.Get(r.t.Context(), roundKeys()[0]))(r.t).Value)
+	if got != fmt.Sprint(ended) && got != fmt.Sprint(ended+1) {
+		r.t.Fatalf("as of %v, when round %d had committed, the store shows round %q", at, ended, got)
+	}
+	wantValues(r.t, s, got, roundKeys()...)
+}
+
+// within returns an instant some tenths of the way through a round, from 2.
+func (r *rounds) within(round int, tenths kv.Instant) kv.Instant {
+	return r.committed[round-2] + (r.committed[round-1]-r.committed[round-2])*tenths/10
+}

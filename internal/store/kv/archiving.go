@@ -1,0 +1,103 @@
+package kv
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+// The operations of continuous backup, and of a restore from it.
+const (
+	// OpPlanBackup tells one server where to back its shard up, whenever it leads. It keeps that only in memory.
+	OpPlanBackup = rpc.Op[BackupPlan, struct{}](71)
+	// OpStop stops a shard, so that its backup can catch up with its last commit.
+	OpStop = rpc.Op[struct{}, struct{}](72)
+	// OpVacate has a server set its state aside and start empty, if it is a member of the given group.
+	OpVacate = rpc.Op[uint64, struct{}](73)
+)
+
+// A BackupTarget is where a continuous backup is kept.
+type BackupTarget struct {
+	// Location is an absolute path, or the URL of an S3 endpoint with a bucket and a prefix. It holds no secret.
+	Location             string
+	AccessKey, SecretKey string
+}
+
+// String leaves the keys out.
+func (t BackupTarget) String() string { return t.Location }
+
+// A BackupPlan is an operator's order to back the store up. The zero value orders no backup.
+type BackupPlan struct {
+	// Given is when the order was given, which also tells it from the others.
+	Given     Instant
+	Target    BackupTarget
+	Retention time.Duration
+}
+
+// BackupProgress is how far a shard's continuous backup has come. The zero value means that there is none.
+type BackupProgress struct {
+	Plan  Instant // as in BackupPlan.Given
+	Chain string
+	// The target has the log after the entry From, up to the entry Index and the commit at Instant.
+	From, Index uint64
+	Instant     Instant
+	// Base is the instant of the last base from which that log goes on, or 0. Logged counts the log's bytes since.
+	Base   Instant
+	Logged int64
+	// Problem says why the last upload failed.
+	Problem string `cbor:",omitempty"`
+}
+
+// RequireEmbedded fails unless every shard of m can have a continuous backup, or be restored from one. All their servers must answer.
+func (c *Client) RequireEmbedded(ctx context.Context, m *Map) error {
+	ctx, cancel := context.WithTimeout(ctx, RetryTimeout)
+	defer cancel()
+	for i, servers := range m.Shards {
+		for _, address := range servers {
+			d, err := c.Describe(ctx, address)
+			for err != nil && sleep.For(ctx, maxPause) {
+				d, err = c.Describe(ctx, address)
+			}
+			if err != nil {
+				return fmt.Errorf("every store server must be running: %w", err)
+			}
+			if d.Database != "" {
+				return fmt.Errorf("shard %d is on PostgreSQL, which leaves continuous backup to the database's own tools; `placewell backup store` works for it", i+1)
+			}
+		}
+	}
+	return c.RequireRelease(ctx, m)
+}
+
+// PlanBackup gives a server the plan.
+func (c *Client) PlanBackup(ctx context.Context, address string, plan BackupPlan) error {
+	_, err := callServerWith(ctx, c, address, OpPlanBackup, plan)
+	return err
+}
+
+// Stop stops a shard of the client's map. It serves again in a new Generation.
+func (c *Client) Stop(ctx context.Context, shard int) error {
+	_, err := callShard(ctx, c, shard, OpStop, struct{}{})
+	return err
+}
+
+// Vacate asks a server to leave a group and start empty. It may do so before it has answered.
+func (c *Client) Vacate(ctx context.Context, address string, group uint64) error {
+	_, err := callServerWith(ctx, c, address, OpVacate, group)
+	return err
+}
+
+// FinishRestore opens the shards of m, each of which has been given all its rows together with the mark.
+func (c *Client) FinishRestore(ctx context.Context, m *Map, mark RestoreMark) error {
+	r := &restore{client: c, shards: m}
+	for range m.Present() {
+		r.marks = append(r.marks, mark)
+	}
+	if err := r.advanceAll(ctx, Loaded); err != nil {
+		return err
+	}
+	return r.advanceAll(ctx, Opened)
+}

@@ -1,0 +1,152 @@
+// Package restore brings the store, or one of its tables, back from a continuous backup.
+//
+// It runs in the operator's command. It fetches each shard's files, replays its log up to the chosen instant, and only
+// then touches the store. So a backup that is damaged or incomplete is refused while all is still as it was.
+package restore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/placewell/placewell/internal/store/archive"
+	"github.com/placewell/placewell/internal/store/engine/embedded"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/shard"
+)
+
+// A Past is the whole store as of one instant, on the local disk. It must be closed.
+type Past struct {
+	At      kv.Instant
+	archive *archive.Archive
+	dir     string
+	copies  map[int]*shardCopy
+}
+
+// A shardCopy is one shard of a Past.
+type shardCopy struct {
+	*embedded.Offline
+	// was is its account of itself at the instant, and holds has the slots whose records it had then.
+	was   kv.Inspection
+	holds []kv.Span
+	mu    sync.Mutex // held for a change
+}
+
+func (c *shardCopy) view() *shard.View { return shard.NewView(c, nil) }
+
+func (c *shardCopy) change(edit func(*shard.Batch) error) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	batch := shard.NewBatch(c, nil)
+	rejected := edit(batch)
+	changes, _, err := batch.Finish()
+	if err = cmp.Or(rejected, err); err == nil {
+		c.Commit(changes, func(failure error) { err = failure })
+	}
+	return err
+}
+
+// Fetch builds the store as of an instant, or the latest one if that is 0, in a new directory within scratch.
+func Fetch(ctx context.Context, from *archive.Archive, catalog archive.Catalog, at kv.Instant, scratch string) (*Past, error) {
+	dir, err := os.MkdirTemp(scratch, "placewell-restore-")
+	if err != nil {
+		return nil, err
+	}
+	p := &Past{At: cmp.Or(at, catalog.Latest()), archive: from, dir: dir, copies: map[int]*shardCopy{}}
+	sources := catalog.At(p.At)
+	for i := range sources {
+		p.copies[i] = new(shardCopy)
+	}
+	err = p.each(ctx, func(ctx context.Context, i int, c *shardCopy) error { return p.fetch(ctx, c, sources[i]) })
+	if err == nil {
+		err = p.assignSlots(catalog)
+	}
+	if err != nil {
+		return nil, errors.Join(err, p.Close())
+	}
+	return p, nil
+}
+
+// Close deletes the files.
+func (p *Past) Close() (err error) {
+	for _, c := range p.copies {
+		if c.Offline != nil {
+			err = errors.Join(err, c.Close())
+		}
+	}
+	return errors.Join(err, os.RemoveAll(p.dir))
+}
+
+// each runs f for all the copies at once.
+func (p *Past) each(ctx context.Context, f func(ctx context.Context, i int, c *shardCopy) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for i, c := range p.copies {
+		group.Go(func() error {
+			if err := f(ctx, i, c); err != nil {
+				return fmt.Errorf("shard %d: %w", i+1, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (p *Past) dirOf(shard int) string { return filepath.Join(p.dir, strconv.Itoa(shard+1)) }
+
+func (p *Past) fetch(ctx context.Context, c *shardCopy, from archive.Source) (err error) {
+	c.Offline, err = embedded.OpenOffline(p.dirOf(from.Shard), func(files string) error {
+		return p.archive.FetchBase(ctx, from.Name, from.Base, files)
+	})
+	if err != nil {
+		return err
+	}
+	var reached bool
+	beyond := func(command embedded.Logged) bool { return shard.InstantIn(command.Rows) > p.At }
+	err = p.archive.ReadLog(ctx, from.Name, from.Log.Through(p.At), func(commands [][]byte) (err error) {
+		if !reached {
+			reached, err = c.Replay(commands, beyond)
+		}
+		return err
+	})
+	v := c.view()
+	c.was = v.Inspect()
+	// Each command names the state that it follows, so this proves that none is missing, whatever the segments are called.
+	if err = cmp.Or(err, v.Err()); err == nil && !reached && v.Instant() != p.At {
+		return fmt.Errorf("%w: its log breaks off at %v", archive.ErrDamaged, v.Instant())
+	}
+	return err
+}
+
+// assignSlots finds the copy that has each slot's records. That is its owner or, in the middle of a move, the shard that it is leaving.
+func (p *Past) assignSlots(catalog archive.Catalog) error {
+	missing := shard.Outside(nil)
+	for _, c := range p.copies {
+		c.holds = c.view().Holdings().Owned
+		missing = shard.Without(missing, c.holds)
+	}
+	for _, c := range p.copies {
+		granted := shard.Without(shard.Without(c.was.Keeps, c.holds), missing)
+		c.holds = shard.Without(c.was.Keeps, granted)
+		missing = shard.Without(missing, c.holds)
+	}
+	// A giver that has gone back in time owns slots again that it had granted. It does not serve them.
+	for i, taker := range p.copies {
+		taken := shard.Without(taker.holds, shard.Outside(taker.was.Settings.Map.Spans(i)))
+		for _, giver := range p.copies {
+			if giver != taker {
+				giver.holds = shard.Without(giver.holds, taken)
+			}
+		}
+	}
+	if len(missing) > 0 {
+		return fmt.Errorf("the backup does not have every shard as of %v; it has %v", p.At, catalog.Windows())
+	}
+	return nil
+}

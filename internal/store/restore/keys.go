@@ -1,0 +1,88 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/placewell/placewell/internal/store/archive"
+	"github.com/placewell/placewell/internal/store/engine/embedded"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/shard"
+)
+
+// A request that ran after the instant of a restore may have done what no restore undoes, such as charge a
+// card. So its key is kept, and a retry is told that the outcome is unknown. That takes all the log after the instant.
+
+// keysAtOnce is how many keys are loaded in one batch.
+const keysAtOnce = 4096
+
+// ErrLoss marks a backup that lacks some commits after the instant of a restore.
+var ErrLoss = errors.New("a request that ran then would run again if it were retried; to restore all the same, add --accept-data-loss")
+
+// isShipping reports whether a shard is adding to the chain.
+func isShipping(topology *kv.Topology, c *archive.Chain) bool {
+	return slices.ContainsFunc(topology.Shards, func(in kv.Inspection) bool { return in.Backup.Chain == c.Name && in.Backup.Problem == "" })
+}
+
+// checkLoss fails if the backup lacks commits after at, apart from the last ones of chains that will be closed.
+func (r *Store) checkLoss(catalog archive.Catalog, at kv.Instant, willClose func(*archive.Chain) bool) error {
+	for _, c := range catalog {
+		_, gaps := c.After(at)
+		switch end := c.End(); {
+		case r.AcceptLoss || end.Instant < at:
+		case gaps:
+			return fmt.Errorf("the backup of shard %d has a gap after %v, and %w", c.Shard+1, at, ErrLoss)
+		case end.State == archive.Serving && !willClose(c):
+			return fmt.Errorf("whatever shard %d wrote after %v was never backed up, and %w", c.Shard+1, end.Instant, ErrLoss)
+		}
+	}
+	return nil
+}
+
+// keepLaterKeys adds to the copies each record of space that was written after their instant, and has not expired since.
+// It also moves their time on to the end of the backup.
+func (p *Past) keepLaterKeys(ctx context.Context, catalog archive.Catalog, m *kv.Map, space string) error {
+	var end kv.Instant
+	for _, c := range catalog {
+		end = max(end, c.End().Instant)
+	}
+	for _, i := range m.Present() {
+		if err := p.copies[i].change(func(b *shard.Batch) error { b.Reach(p.At, end); return nil }); err != nil {
+			return err
+		}
+	}
+	reading, ctx := errgroup.WithContext(ctx)
+	for _, c := range catalog {
+		log, _ := c.After(p.At)
+		reading.Go(func() error {
+			return p.archive.ReadLog(ctx, c.Name, log, func(commands [][]byte) error { return p.keepKeysIn(commands, end, m, space) })
+		})
+	}
+	return reading.Wait()
+}
+
+func (p *Past) keepKeysIn(commands [][]byte, end kv.Instant, m *kv.Map, space string) error {
+	var keys []kv.Entry
+	var floor uint64
+	for _, encoded := range commands {
+		command, err := embedded.ParseCommand(encoded)
+		if written := shard.InstantIn(command.Rows); err == nil && written > p.At {
+			floor = max(floor, shard.FloorIn(command.Rows))
+			keys, err = shard.WrittenIn(keys, command.Rows, space, max(end.Time().Sub(written.Time()), 0))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for part := range slices.Chunk(keys, keysAtOnce) {
+		if err := p.load(m, &kv.Page{Next: kv.Listing{From: kv.Key{Space: space}}, Entries: part}); err != nil {
+			return err
+		}
+	}
+	// The generation that follows is above every shard's floor, so one shard is enough to keep it from falling.
+	return p.copies[m.Present()[0]].change(func(b *shard.Batch) error { return b.Configure(kv.Settings{Floor: floor}) })
+}

@@ -1,0 +1,230 @@
+package restore
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/replica"
+	"github.com/placewell/placewell/internal/store/archive"
+	"github.com/placewell/placewell/internal/store/engine/embedded"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/shard"
+	"github.com/placewell/placewell/internal/transport/pki"
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+const (
+	pollEvery = 200 * time.Millisecond
+	// settleWithin is how long a shard has to ship its last commits, and its servers to start empty.
+	settleWithin = 30 * time.Second
+)
+
+// A Store is an order to put the whole store back as it was at an instant.
+type Store struct {
+	From *archive.Archive
+	// At is 0 for the latest instant that the backup has.
+	At      kv.Instant
+	Scratch string
+	// Replace allows shards that have been written to. AcceptLoss allows a backup that may lack some of the later keys.
+	Replace, AcceptLoss bool
+	// KeySpace has the idempotency keys. Those that were written after At are kept, without their answers.
+	KeySpace string
+
+	Client *kv.Client
+	Dialer *rpc.Dialer
+	// BeginGeneration is called once every shard is held, with the seal of one of them.
+	BeginGeneration func(ctx context.Context, seal []byte) error
+	// Say tells the operator of a step.
+	Say func(string)
+}
+
+// Run restores the store into the shards of the client's map. After an error, it may be run again.
+func (r *Store) Run(ctx context.Context) (err error) {
+	catalog, err := r.From.Catalog(ctx)
+	if err != nil {
+		return err
+	}
+	at := cmp.Or(r.At, catalog.Latest())
+	if _, err := r.check(ctx, catalog, at); err != nil {
+		return err
+	}
+	r.Say(fmt.Sprintf("fetching the store as of %v", at))
+	past, err := Fetch(ctx, r.From, catalog, at, r.Scratch)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, past.Close()) }()
+	// Fetching may have taken hours.
+	topology, err := r.check(ctx, catalog, at)
+	if err != nil {
+		return err
+	}
+	mark := kv.RestoreMark{Attempt: rand.Uint64() | 1, Stage: kv.Loading}
+	seal, err := past.rearrange(ctx, topology, mark)
+	if err != nil {
+		return err
+	}
+	if catalog, err = r.stop(ctx, topology, at); err == nil {
+		err = past.keepLaterKeys(ctx, catalog, topology.Map, r.KeySpace)
+	}
+	if err != nil {
+		return fmt.Errorf("%w\nno shard has been replaced; to have those that were stopped serve again, run `placewell shard resume --accept-data-loss`", err)
+	}
+	r.Say("replacing the shards")
+	if err := past.each(ctx, func(ctx context.Context, i int, c *shardCopy) error { return r.install(ctx, topology.Map, i, c) }); err != nil {
+		return err
+	}
+	if err := r.BeginGeneration(ctx, seal); err != nil {
+		return err
+	}
+	return r.Client.FinishRestore(ctx, topology.Map, mark)
+}
+
+func (r *Store) group(servers []string) replica.Operator {
+	return replica.Operator{Dialer: r.Dialer, Role: pki.Store, Members: servers}
+}
+
+// check returns the shards' accounts of themselves, unless the restore must be refused.
+func (r *Store) check(ctx context.Context, catalog archive.Catalog, at kv.Instant) (*kv.Topology, error) {
+	m := r.Client.Map()
+	if err := r.Client.RequireEmbedded(ctx, m); err != nil {
+		return nil, err
+	}
+	topology, err := r.Client.AwaitShards(ctx, m)
+	if err != nil {
+		return nil, err
+	}
+	if i := slices.IndexFunc(topology.Shards, func(in kv.Inspection) bool { return in.Used }); i >= 0 && !r.Replace {
+		return nil, fmt.Errorf("%s has been written to; to take it back to %v all the same, add --replace", topology.Name(i), at)
+	}
+	return topology, r.checkLoss(catalog, at, func(c *archive.Chain) bool { return isShipping(topology, c) })
+}
+
+// stop stops the shards, and returns the catalog once it has the last commits of those that are being backed up.
+func (r *Store) stop(ctx context.Context, topology *kv.Topology, at kv.Instant) (archive.Catalog, error) {
+	for i, in := range topology.Shards {
+		if in.Answered() && !in.Held {
+			if err := r.Client.Stop(ctx, i); err != nil {
+				return nil, err
+			}
+		}
+	}
+	awaited := func(c *archive.Chain) bool { return isShipping(topology, c) && c.End().State == archive.Serving }
+	for end := time.Now().Add(settleWithin); ; {
+		catalog, err := r.From.Catalog(ctx)
+		if err != nil || !slices.ContainsFunc(catalog, awaited) || time.Now().After(end) || !sleep.For(ctx, pollEvery) {
+			return catalog, cmp.Or(err, r.checkLoss(catalog, at, func(*archive.Chain) bool { return false }))
+		}
+	}
+}
+
+// install empties the servers of a shard, and has them found a new group from its copy.
+func (r *Store) install(ctx context.Context, m *kv.Map, i int, c *shardCopy) error {
+	if !slices.Contains(m.Present(), i) {
+		return nil
+	}
+	group := r.group(m.Shards[i])
+	if err := r.vacate(ctx, group); err != nil {
+		return err
+	}
+	var sending sync.WaitGroup
+	defer sending.Wait()
+	rows, w := io.Pipe()
+	defer rows.Close()
+	sending.Go(func() { w.CloseWithError(c.Send(w)) })
+	return group.FormFrom(ctx, rows)
+}
+
+// vacate asks again until all are empty at once, since one that has started empty may join those that have not yet.
+func (r *Store) vacate(ctx context.Context, group replica.Operator) error {
+	ctx, cancel := context.WithTimeout(ctx, settleWithin)
+	defer cancel()
+	for {
+		left := slices.DeleteFunc(group.Statuses(ctx), func(s replica.Status) bool { return !s.Bootstrapped && !s.Unreachable })
+		if len(left) == 0 {
+			return nil
+		}
+		var asking sync.WaitGroup
+		for _, s := range left {
+			asking.Go(func() { _ = r.Client.Vacate(ctx, s.Address, s.Group) }) // The next round shows whether it did.
+		}
+		if asking.Wait(); !sleep.For(ctx, pollEvery) {
+			return fmt.Errorf("%s has not started again empty; start it with an empty directory, and repeat the command", left[0].Address)
+		}
+	}
+}
+
+// rearrange makes the copies the held shards of the present map, and returns the seal of one. Only the
+// records of slots that have another shard now are read. The others stay in their files.
+func (p *Past) rearrange(ctx context.Context, topology *kv.Topology, mark kv.RestoreMark) (seal []byte, err error) {
+	m, floor := topology.Map, topology.Floor()
+	var seals [][]byte
+	for _, c := range p.copies {
+		seals, floor = append(seals, c.was.Seal), max(floor, c.was.Settings.Floor)
+	}
+	// A seal vouches for one shard's records, so it holds for others only if all were sealed alike.
+	common := seals[0]
+	if len(slices.CompactFunc(slices.Clone(seals), bytes.Equal)) > 1 {
+		common = nil
+	}
+	for _, i := range m.Present() {
+		if p.copies[i] == nil {
+			p.copies[i] = new(shardCopy)
+			if p.copies[i].Offline, err = embedded.OpenOffline(p.dirOf(i), func(string) error { return nil }); err != nil {
+				return nil, err
+			}
+		}
+		c := p.copies[i]
+		adopt := func(b *shard.Batch) error {
+			b.Adopt(kv.Settings{Map: m, Index: i, Floor: floor}, mark, common)
+			return nil
+		}
+		if err := cmp.Or(c.change(adopt), c.keepOnly(c.holds)); err != nil {
+			return nil, err
+		}
+	}
+	err = p.each(ctx, func(ctx context.Context, i int, c *shardCopy) error {
+		return shard.CopySpans(c, nil, shard.Without(c.holds, m.Spans(i)), func(page *kv.Page, _ *shard.View) error {
+			return cmp.Or(ctx.Err(), p.load(m, page))
+		})
+	})
+	for _, i := range m.Present() {
+		err = cmp.Or(err, p.copies[i].keepOnly(m.Spans(i)))
+	}
+	return slices.MaxFunc(seals, func(a, b []byte) int { return cmp.Compare(len(a), len(b)) }), err
+}
+
+// load gives each record of a page to the copy of the shard that owns it in m.
+func (p *Past) load(m *kv.Map, page *kv.Page) error {
+	for i, part := range page.ByOwner(m) {
+		if err := p.copies[i].change(func(b *shard.Batch) error { return b.LoadAdopted(part, time.Now()) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// keepOnly drops the rows of every other slot.
+func (c *shardCopy) keepOnly(kept []kv.Span) (err error) {
+	for _, span := range shard.Outside(kept) {
+		for from, more := "", true; more && err == nil; {
+			err = c.change(func(b *shard.Batch) error {
+				first, end := b.NextRows(span, from)
+				if from, more = first, first != ""; more {
+					b.DropRows(span, first, end)
+				}
+				return nil
+			})
+		}
+	}
+	return err
+}

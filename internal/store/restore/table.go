@@ -1,0 +1,62 @@
+package restore
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/shard"
+)
+
+// tableWriters is how many writes are under way for each shard of the backup, so that requests are not crowded out.
+const tableWriters = 64
+
+// CopyTable writes a table's records into another table of a store, and returns how many there are.
+// It replaces none, and fails at a key that has another value there. So after an error it may be run again.
+func (p *Past) CopyTable(ctx context.Context, table string, into kv.Store, as string) (int64, error) {
+	var count atomic.Int64
+	err := p.each(ctx, func(ctx context.Context, _ int, c *shardCopy) error {
+		writing, ctx := errgroup.WithContext(ctx)
+		writing.SetLimit(tableWriters)
+		err := shard.CopySpans(c, []string{table}, c.holds, func(page *kv.Page, v *shard.View) (err error) {
+			for _, e := range page.Entries {
+				if slices.Contains(v.Locked, page.Key(e)) {
+					if e.Record, err = v.Outcome(page.Key(e), p.viewOf); err != nil {
+						return err
+					}
+				}
+				if e.Revision != 0 {
+					count.Add(1)
+					writing.Go(func() error { return insert(ctx, into, kv.Key{Space: as, Name: e.Name}, e.Value) })
+				}
+			}
+			return ctx.Err()
+		})
+		return cmp.Or(writing.Wait(), err)
+	})
+	return count.Load(), err
+}
+
+// viewOf returns a view of the copy that holds a slot. Fetch has made sure that there is one.
+func (p *Past) viewOf(slot int) (v *shard.View) {
+	for _, c := range p.copies {
+		if slices.ContainsFunc(c.holds, func(s kv.Span) bool { return s.Has(slot) }) {
+			v = c.view()
+		}
+	}
+	return v
+}
+
+func insert(ctx context.Context, into kv.Store, key kv.Key, value []byte) error {
+	there, won, err := into.Swap(ctx, kv.Write{Key: key, Value: value})
+	if err == nil && !won && !bytes.Equal(there.Value, value) {
+		return fmt.Errorf("table %s already has another record under the key %.80q; choose a name that no table has", key.Space, key.Name)
+	}
+	return err
+}

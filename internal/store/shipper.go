@@ -1,0 +1,250 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/replica"
+	"github.com/placewell/placewell/internal/store/archive"
+	"github.com/placewell/placewell/internal/store/engine/embedded"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/shard"
+)
+
+// The leader of an embedded shard ships its log to the continuous backup, and now and then its files. No
+// commit waits for that. Each round begins with a commit of its own, which notes how far the last one came, and
+// which proves that an idle shard has no other commit up to the present.
+
+const (
+	shipEvery = time.Second
+	// A base is due once the log since the last has the size of the state, and at least leastLog. That bounds a restore's time.
+	leastLog = 256 << 20
+	// A base is also due after baseEvery, or after half of a shorter retention, so that old log can be deleted.
+	baseEvery = 6 * time.Hour
+	// baseRetry is the pause after a base has failed, since each try flushes the state.
+	baseRetry = 10 * time.Second
+)
+
+// backups is a server's part in the continuous backup.
+type backups struct {
+	cluster string
+	vacate  func()                        // as in Config
+	plan    atomic.Pointer[kv.BackupPlan] // nil until a manager has given one
+	current atomic.Pointer[shipper]
+}
+
+// A shipper carries out one plan, for one term of its server's lead.
+type shipper struct {
+	*server
+	group   *replica.Group
+	plan    kv.BackupPlan
+	archive *archive.Archive
+
+	mu                    sync.Mutex
+	progress              kv.BackupProgress
+	logFailed, baseFailed error
+}
+
+// keptLog is replica.Config.KeepLog.
+func keptLog(state replica.Getter) uint64 {
+	row, closer, err := state.Get([]byte(shard.ProgressKey))
+	if err != nil {
+		return 0
+	}
+	defer closer.Close()
+	return shard.ParseProgress(row).Index
+}
+
+// runBackups ships whenever the server leads and has a plan, until ctx ends.
+func (s *server) runBackups(ctx context.Context) {
+	engine, ok := s.engine.(*embedded.Engine)
+	for ok && sleep.For(ctx, shard.TickEvery) {
+		if plan := s.backups.plan.Load(); plan != nil && engine.Status().Leading {
+			(&shipper{server: s, group: engine.Group(), plan: *plan}).run(ctx)
+		}
+	}
+}
+
+func (s *shipper) run(ctx context.Context) {
+	began, _ := s.group.Status()
+	var in kv.Inspection
+	err := s.viewAnyShard(ctx, nil, func(v *shard.View) { in = v.Inspect() })
+	s.progress = in.Backup
+	if err != nil || in.Held || in.Settings.Format < kv.RowFormat {
+		return
+	}
+	if s.archive, err = archive.Open(s.plan.Target); err != nil {
+		// The plan is to make no backup, so the replicas need keep no log for one. A failure shows, and the manager then says so again.
+		s.backups.plan.Store(nil)
+		_ = s.change(ctx, func(b *shard.Batch) { b.NoteProgress(kv.BackupProgress{}) })
+		return
+	}
+	if chain := archive.ChainName(in.Settings, began.Group, replica.RecoveryEpoch(began.Term)); s.progress.Chain != chain {
+		s.progress = kv.BackupProgress{Chain: chain, From: began.Applied, Index: began.Applied}
+	}
+	if s.progress.Plan != s.plan.Given {
+		s.progress.Plan, s.progress.Base = s.plan.Given, 0
+	}
+	s.backups.current.Store(s)
+	defer s.backups.current.Store(nil)
+
+	var bases sync.WaitGroup
+	defer bases.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	startBases := sync.OnceFunc(func() { bases.Go(func() { s.runBases(ctx) }) })
+	for now := began; now.Leading && now.Term == began.Term && *s.backups.plan.Load() == s.plan; now, _ = s.group.Status() {
+		next := time.Now().Add(shipEvery)
+		s.noteOutcome(ctx, &s.logFailed, s.shipLog(ctx))
+		startBases()
+		if !sleep.For(ctx, time.Until(next)) {
+			return
+		}
+	}
+}
+
+// state returns the progress, with its problem.
+func (s *shipper) state() kv.BackupProgress {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	p := s.progress
+	if err := cmp.Or(s.logFailed, s.baseFailed); err != nil {
+		p.Problem = err.Error()
+	}
+	return p
+}
+
+func (s *shipper) update(change func(p *kv.BackupProgress)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	change(&s.progress)
+}
+
+// noteOutcome logs the first of a run of failures, and its end.
+func (s *shipper) noteOutcome(ctx context.Context, last *error, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case ctx.Err() != nil:
+	case err != nil && *last == nil:
+		s.log.Warn("the continuous backup has failed, and will be tried again", "target", s.plan.Target.Location, "error", err)
+	case err == nil && *last != nil:
+		s.log.Info("the continuous backup goes on")
+	}
+	*last = err
+}
+
+// shipLog ships the log at least as far as it goes now.
+func (s *shipper) shipLog(ctx context.Context) error {
+	if err := s.archive.CheckClaim(ctx, s.backups.cluster); err != nil {
+		return err
+	}
+	noted := s.state()
+	noted.Problem = ""
+	// A shard that has stopped, or whose disk is full, refuses this and may still have log to ship.
+	_ = s.change(ctx, func(b *shard.Batch) { b.NoteProgress(noted) })
+	var end archive.Segment
+	err := s.viewAnyShard(ctx, nil, func(v *shard.View) { end = archive.Segment{Instant: v.Instant(), State: stateOf(v.Inspect())} })
+	for more := true; more && err == nil; {
+		more, err = s.shipSegment(ctx, end)
+	}
+	return err
+}
+
+func stateOf(in kv.Inspection) archive.State {
+	switch {
+	case len(in.Keeps) == 0 && !in.Lacking:
+		return archive.Vacant
+	case in.Stopped:
+		return archive.Stopped
+	}
+	return archive.Serving
+}
+
+// shipSegment reports whether there is more to ship, up to the instant at which the shard had the state of end.
+func (s *shipper) shipSegment(ctx context.Context, end archive.Segment) (more bool, _ error) {
+	from := s.state()
+	commands, last, err := s.group.Commands(from.Index)
+	if errors.Is(err, replica.ErrTrimmed) {
+		s.log.Warn("the continuous backup has a gap, since the log that it lacks could not be kept; it goes on from a new base", "since", from.Instant)
+		status, _ := s.group.Status()
+		s.update(func(p *kv.BackupProgress) { p.From, p.Index, p.Base = status.Applied, status.Applied, 0 })
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	segment := archive.Segment{After: from.Index, Last: last, Instant: from.Instant, State: archive.Serving}
+	if len(commands) > 0 {
+		command, err := embedded.ParseCommand(commands[len(commands)-1])
+		if err != nil {
+			return false, err
+		}
+		segment.Instant = shard.InstantIn(command.Rows)
+	}
+	if segment.Instant == end.Instant || end.State == archive.Vacant && segment.Instant > end.Instant {
+		segment.State = end.State
+	}
+	if err := s.archive.PutSegment(ctx, from.Chain, segment, commands); err != nil {
+		return false, err
+	}
+	s.update(func(p *kv.BackupProgress) {
+		p.Index, p.Instant = last, segment.Instant
+		for _, command := range commands {
+			p.Logged += int64(len(command))
+		}
+	})
+	return last > from.Index && segment.Instant < end.Instant, nil
+}
+
+func (s *shipper) runBases(ctx context.Context) {
+	for pause := time.Duration(0); sleep.For(ctx, pause); {
+		if pause = shipEvery; s.baseIsDue() {
+			err := s.shipBase(ctx)
+			if s.noteOutcome(ctx, &s.baseFailed, err); err != nil {
+				pause = baseRetry
+			}
+		}
+	}
+}
+
+func (s *shipper) baseIsDue() bool {
+	size := s.group.StateSize()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	old := s.seen.Instant().Time().Sub(s.progress.Base.Time()) > min(baseEvery, s.plan.Retention/2)
+	return s.logFailed == nil && (s.progress.Base == 0 || s.baseFailed != nil || old || s.progress.Logged > max(size, leastLog))
+}
+
+// shipBase ships the state's files, and then deletes what the retention no longer needs.
+func (s *shipper) shipBase(ctx context.Context) error {
+	var base archive.Base
+	chain := s.state().Chain
+	// A view also proves that this server still leads.
+	readInstant := func() error { return s.viewAnyShard(ctx, nil, func(v *shard.View) { base.Instant = v.Instant() }) }
+	err := s.group.WithFiles(func(dir string, index uint64) error {
+		base.Index = index
+		if err := readInstant(); err != nil {
+			return err
+		}
+		return s.archive.PutBase(ctx, chain, base, dir)
+	})
+	if err != nil {
+		return err
+	}
+	s.update(func(p *kv.BackupProgress) {
+		if p.From <= base.Index {
+			p.Base, p.Logged = base.Instant, 0
+		}
+	})
+	// The listing comes before the proof, so it has no file of a base that a later leader is putting.
+	catalog, err := s.archive.Catalog(ctx)
+	if err = cmp.Or(err, readInstant()); err != nil {
+		return err
+	}
+	return s.archive.Prune(ctx, catalog, chain, kv.InstantOf(base.Instant.Time().Add(-s.plan.Retention)))
+}
