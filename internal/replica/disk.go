@@ -26,10 +26,10 @@ func (g *Group) runLog() error {
 			return nil
 		case w := <-g.writes:
 			if w.Install != nil {
-				g.tail.skip()
 				if err := g.install(); err != nil {
 					return fmt.Errorf("installing a snapshot: %w", err)
 				}
+				g.tail.skip()
 			}
 			if err := g.log.Append(wal.Record{Reset: w.Install != nil, Hard: w.Hard, Entries: w.Entries}); err != nil {
 				return fmt.Errorf("writing the log: %w", err)

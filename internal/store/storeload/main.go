@@ -26,7 +26,7 @@ type options struct {
 	duration, every, trim, keep, wake              time.Duration
 	upkeep                                         string
 	fill                                           int
-	fair                                           bool
+	fair, backup                                   bool
 }
 
 func main() {
@@ -54,6 +54,7 @@ func main() {
 	flag.DurationVar(&o.trim, "trim", time.Minute, "how long the ledger keeps an answer")
 	flag.DurationVar(&o.keep, "keep", 5*time.Minute, "how long the ledger keeps a key")
 	flag.BoolVar(&o.fair, "fair", true, "take turns on the hot key")
+	flag.BoolVar(&o.backup, "backup", false, "start a continuous backup half-way, and restore it at the end")
 	flag.Parse()
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -99,6 +100,7 @@ func measure(ctx context.Context, o options) (err error) {
 	if err := l.fillTable(ctx); err != nil {
 		return err
 	}
+	admin := l.stores[0].(*kv.Client)
 	if fault != 0 {
 		defer time.AfterFunc(o.duration/2, func() { s.signalServing(ctx, fault, o.wake) }).Stop()
 	}
@@ -110,13 +112,16 @@ func measure(ctx context.Context, o options) (err error) {
 			other.workload = o.beside
 			both.Go(func() error { return other.run(ctx) })
 		}
+		if o.backup {
+			both.Go(func() error { return s.startBackup(ctx, admin, o.duration/2) })
+		}
 		ended <- errors.Join(l.run(ctx), both.Wait())
 	}()
 
 	fmt.Println("    time      ops/s   p50 ms   p99 ms p99.9 ms   max ms errors  cores µs CPU/op switches/op packets/op max RSS MiB disk MiB")
 	first := s.usage()
 	var total histogram
-	upkeep := newUpkeep(s, o, l.stores[0].(*kv.Client))
+	upkeep := newUpkeep(s, o, admin)
 	last := first
 	period := func(label string) {
 		h, now := l.drain(), s.usage()
@@ -140,6 +145,9 @@ func measure(ctx context.Context, o options) (err error) {
 			}
 			total.add(l.drain())
 			report("all", &total, first, s.usage())
+			if err == nil && o.backup {
+				err = s.restore(ctx, admin)
+			}
 			return errors.Join(err, upkeep.failed)
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/store"
+	"github.com/placewell/placewell/internal/store/archive"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/localpg"
 	"github.com/placewell/placewell/internal/transport/pki"
@@ -44,10 +45,6 @@ func serve(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	listener, err := net.FileListener(os.NewFile(3, "listener"))
-	if err != nil {
-		return err
-	}
 	if o.Profile != "" {
 		out, err := os.Create(filepath.Join(o.Profile, filepath.Base(o.Dir)+".pprof"))
 		if err != nil {
@@ -59,9 +56,23 @@ func serve(ctx context.Context) error {
 		}
 		defer pprof.StopCPUProfile()
 	}
+	// Only a restore ends a server that has not been signalled, and it then starts empty.
+	for socket := os.NewFile(3, "listener"); err == nil && ctx.Err() == nil; {
+		err = errors.Join(os.RemoveAll(o.Dir), o.run(ctx, credential, socket))
+	}
+	return err
+}
+
+func (o orders) run(ctx context.Context, credential *pki.Credential, socket *os.File) error {
+	listener, err := net.FileListener(socket)
+	if err != nil {
+		return err
+	}
+	ctx, vacate := context.WithCancel(ctx)
+	defer vacate()
 	return store.Run(ctx, store.Config{
 		Listener: listener, Credential: credential, Dialer: &rpc.Dialer{Credential: credential},
-		Address: o.Address, Dir: o.Dir, Replicas: o.Replicas, Postgres: o.Postgres, CacheBytes: o.CacheBytes,
+		Address: o.Address, Dir: o.Dir, Replicas: o.Replicas, Postgres: o.Postgres, CacheBytes: o.CacheBytes, Vacate: vacate,
 		Logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn})),
 	})
 }
@@ -73,6 +84,7 @@ type shard struct {
 	meter     meter
 	shards    *kv.Map
 	servers   []*exec.Cmd
+	backup    *archive.Archive
 	databases []*localpg.Server
 }
 
