@@ -19,6 +19,8 @@ type Port struct {
 
 	mu        sync.Mutex
 	receivers map[uint32]func(datagram []byte)
+	peers     map[netip.AddrPort]*Peer
+	peerOf    map[uint32]*Peer
 }
 
 // ListenBeside opens the UDP port that has the address and number of a TCP listener. If it
@@ -38,9 +40,10 @@ func ListenBeside(listener net.Listener) *Port {
 		return nil
 	}
 	p := &Port{socket: socket, number: socket.Port(), done: make(chan struct{}), receivers: map[uint32]func([]byte){}}
+	p.peers, p.peerOf = map[netip.AddrPort]*Peer{}, map[uint32]*Peer{}
 	go func() {
 		defer close(p.done)
-		socket.Receive(MaxSize, p.dispatch)
+		socket.Receive(MaxSize, p.receive)
 	}()
 	return p
 }
@@ -61,7 +64,7 @@ func (p *Port) Attach(receive func(datagram []byte)) uint32 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for {
-		if id := rand.Uint32(); p.receivers[id] == nil {
+		if id := rand.Uint32(); id != bundleID && p.receivers[id] == nil {
 			p.receivers[id] = receive
 			return id
 		}
@@ -80,10 +83,36 @@ func (p *Port) Detach(id uint32) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	delete(p.receivers, id)
+	if peer := p.peerOf[id]; peer != nil {
+		delete(p.peerOf, id)
+		peer.links--
+		if peer.links == 0 {
+			delete(p.peers, peer.address)
+		}
+	}
 }
 
-// Writer returns a Config.Write for a peer's port.
-func (p *Port) Writer(peer netip.AddrPort) func(datagram []byte) { return p.socket.Writer(peer) }
+// Connect returns the peer at an address, for the link with an ID, until Detach.
+func (p *Port) Connect(id uint32, address netip.AddrPort) *Peer {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	peer := p.peers[address]
+	if peer == nil {
+		peer = &Peer{address: address, write: p.socket.Writer(address)}
+		p.peers[address] = peer
+	}
+	peer.links++
+	p.peerOf[id] = peer
+	return peer
+}
+
+func (p *Port) receive(packet []byte) {
+	if len(packet) >= idSize && le.Uint32(packet) == bundleID {
+		unbundle(packet[idSize:], p.dispatch)
+	} else {
+		p.dispatch(packet)
+	}
+}
 
 func (p *Port) dispatch(datagram []byte) {
 	if len(datagram) < idSize {

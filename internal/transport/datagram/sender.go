@@ -72,6 +72,14 @@ func (l *Link) Send(batch []byte, streamed uint64, now time.Duration) bool {
 	return true
 }
 
+// Size returns that of the largest packet that the path is known to carry, or 0.
+func (l *Link) Size() int {
+	if !l.open() {
+		return 0
+	}
+	return l.sender.size
+}
+
 func (l *Link) open() bool { return l.peerReceived.packet.Load() >= l.sender.confirmedBy }
 
 func (s *sender) backOff(now time.Duration, again bool) {

@@ -28,7 +28,7 @@ func (p *pipe) tryWrite(b []byte) bool {
 	}
 	queued, _ := p.out.hold(header{kind: kindData, id: p.id}, b)
 	if queued {
-		p.out.flush()
+		p.out.Flush()
 		return true
 	}
 	p.mu.Lock()

@@ -78,7 +78,7 @@ func (r *Replies) Flush() {
 
 func flushEach(senders []*sender) {
 	for _, s := range senders {
-		s.flush()
+		s.Flush()
 	}
 }
 
@@ -107,7 +107,8 @@ func (s *sender) postpone(h header, payload []byte) (queued bool) {
 	return true
 }
 
-func (s *sender) flush() {
+// Flush writes what is queued, without waiting.
+func (s *sender) Flush() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.queue) > 0 && !s.flushing {

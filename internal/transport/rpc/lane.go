@@ -19,7 +19,9 @@ type lane struct {
 	port   *datagram.Port
 	id     uint32
 	socket *socket
-	link   *datagram.Link // set by join
+	// These two are set by join.
+	link *datagram.Link
+	peer *datagram.Peer
 
 	// mu lets the connection's reader and the port's take turns.
 	mu      sync.Mutex
@@ -70,8 +72,9 @@ func (l *lane) join(offer []byte, client bool) {
 		_, segmentSize := l.socket.path()
 		return segmentSize
 	}
-	peer := l.socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()
-	config.Write = l.port.Writer(netip.AddrPortFrom(peer, binary.LittleEndian.Uint16(offer[4:])))
+	peer := l.socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
+	l.peer = l.port.Connect(l.id, netip.AddrPortFrom(peer, binary.LittleEndian.Uint16(offer[4:])))
+	config.Write = l.peer.Write
 	// The lane gives way to the stream at a loss, which helps only if the stream slows down too.
 	l.socket.Conn.(*rawsock.Conn).HeedLoss()
 	l.link, l.socket.lane = datagram.NewLink(config), l
@@ -84,8 +87,11 @@ func (l *lane) close() {
 }
 
 // send is for the flusher. Unless it reports that the batch is gone, that must follow on the stream.
-func (l *lane) send(batch []byte, streamOnly, acknowledge bool) (gone bool) {
-	if len(batch) > 0 && !streamOnly && l.link.Send(batch, l.socket.sealed, time.Since(epoch)) {
+func (l *lane) send(out *sender, batch []byte, streamOnly, acknowledge bool) (gone bool) {
+	if len(batch) > 0 && !streamOnly {
+		l.peer.Share(out, l.link.Size(), func() { gone = l.link.Send(batch, l.socket.sealed, time.Since(epoch)) })
+	}
+	if gone {
 		return true
 	}
 	if acknowledge {

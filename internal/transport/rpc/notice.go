@@ -17,6 +17,6 @@ func (n Notifier) Context() context.Context { return n.session.life }
 // TryNotify sends a notice of up to 32 KiB if that needs no wait, and reports whether it did.
 func (n Notifier) TryNotify(notice []byte) bool {
 	queued, _ := n.session.out.hold(header{kind: kindNotice}, notice)
-	n.session.out.flush()
+	n.session.out.Flush()
 	return queued
 }

@@ -3,6 +3,8 @@ package rpc
 import (
 	"context"
 	"time"
+
+	"github.com/placewell/placewell/internal/transport/datagram"
 )
 
 // Between machines a packet costs more CPU than all else in a small call, so
@@ -58,6 +60,8 @@ type coalescer struct {
 	// due is when timer writes the queue, or 0 if nothing waits for it.
 	due   time.Duration
 	timer *time.Timer
+	// shares is set if what waits may also leave with another connection to the same peer.
+	shares *datagram.Peer
 }
 
 // coalesce reports whether the message that was just queued is left for a later write.
@@ -77,6 +81,9 @@ func (s *sender) coalesce(delay time.Duration) bool {
 		return false
 	}
 	s.due = now + delay
+	if s.shares != nil {
+		s.shares.Wait(s)
+	}
 	if s.timer == nil {
 		s.timer = time.NewTimer(delay)
 		go s.flushWhenDue()

@@ -7,6 +7,9 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/transport/pki"
 )
 
 // acrossANetwork returns a connection whose ends take it for a busy one with the given round trip.
@@ -94,5 +97,33 @@ func TestAnUrgentMessageTakesWaitingOnesAlong(t *testing.T) {
 	}
 	if ops := <-started + <-started; ops != 3 || out.batches() != before+1 {
 		t.Errorf("operations that add up to %d took %d batches", ops, out.batches()-before)
+	}
+}
+
+func TestAMessageTakesAlongThoseThatWaitOnAnotherConnectionToItsPeer(t *testing.T) {
+	started := make(chan struct{}, 1)
+	server := newServer(t, func(_ context.Context, op uint16, _, _ []byte) ([]byte, error) {
+		if op == 1 {
+			started <- struct{}{}
+		}
+		return nil, nil
+	})
+	server.Datagrams = newPort(t)
+	address, authority := listen(server, "tcp")
+	dialer := Dialer{Credential: must.Get(authority.Issue(pki.Node, "client")), Datagrams: newPort(t)}
+	urgent, patient := must.Get(dialer.Dial(t.Context(), address, testTarget)), must.Get(dialer.Dial(t.Context(), address, testTarget))
+	defer urgent.Close()
+	defer patient.Close()
+	// The first rounds open the lanes, and the later ones go as bundles.
+	for round := range uint32(50) {
+		out := patient.out
+		out.mu.Lock()
+		out.queue = appendFrame(out.queue, header{kind: kindCall, op: 1, id: 1<<30 + round}, nil)
+		out.roundTrip, out.gap, out.lastMessage = time.Hour, 0, time.Since(epoch)
+		out.coalesce(time.Hour)
+		out.mu.Unlock()
+		must.Have(urgent.Call(t.Context(), 0, nil, nil))(t)
+		must.Eventually(t, "the waiting call has started", func() bool { return len(started) > 0 })
+		<-started
 	}
 }

@@ -10,7 +10,7 @@ func (c *Conn) Post(op uint16, request []byte) bool {
 		return false
 	}
 	queued, _ := c.out.hold(header{kind: kindCall, op: op, id: id}, request)
-	c.out.flush()
+	c.out.Flush()
 	return queued
 }
 

@@ -7,6 +7,8 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"github.com/placewell/placewell/internal/base/release"
 )
 
 // How many bytes may already be queued when a frame is added.
@@ -62,6 +64,9 @@ type sender struct {
 func newSender(s *socket) *sender {
 	out := &sender{socket: s}
 	out.roundTrip, _ = s.path()
+	if s.lane != nil && s.release >= release.Current {
+		out.shares = s.lane.peer
+	}
 	out.flushed.L = &out.mu
 	out.bulk.limit, out.messages.limit = bulkLimit, messageLimit
 	return out
@@ -216,7 +221,7 @@ func (s *sender) write(block bool) {
 	s.mu.Unlock()
 	var n int
 	var err error
-	if lane := s.socket.lane; fresh && lane != nil && lane.send(s.batch, streamOnly, acknowledge) {
+	if lane := s.socket.lane; fresh && lane != nil && lane.send(s, s.batch, streamOnly, acknowledge) {
 		n = len(s.batch)
 	} else {
 		n, err = s.stream(fresh, block)

@@ -28,7 +28,7 @@ type socket struct {
 	secure  *tls.Conn       // nil if the link is plain
 	lane    *lane           // nil unless both ends have a port for datagrams
 	sealed  uint64          // how many bytes of frames it has encrypted
-	release release.Number  // the server's, once a client has been greeted
+	release release.Number  // the peer's, after the greeting
 	// incarnation is the one that the client has demanded of the server.
 	incarnation uint64
 	// guardedBy closes the socket if its peer is revoked.

@@ -43,6 +43,7 @@ func (s *Server) welcome(ctx context.Context, sock *socket) (Peer, *frameReader,
 	if err := sock.SetDeadline(time.Time{}); err != nil {
 		return peer, nil, binding{}, err
 	}
+	sock.release = asked.Release
 	if peer.Role != "" {
 		newLane(s.Datagrams, sock).join(asked.Lane, false)
 	}
