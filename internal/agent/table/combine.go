@@ -58,8 +58,7 @@ func (s *Session) submit(key kv.Key, u *update) error {
 	s.mu.Lock()
 	p := s.pipelines[id]
 	if p == nil {
-		p = &pipeline{session: s, pipelineKey: id, record: s.cache.get(key), contention: s.cache.contention[key]}
-		s.pipelines[id] = p
+		p = s.newPipeline(id)
 	}
 	if len(p.waiting) >= maxWaiting {
 		s.mu.Unlock()

@@ -56,6 +56,21 @@ type pipeline struct {
 	record kv.Record
 	// contention is above zero from a lost write until calmAfter have won at their first try.
 	contention int
+
+	// Most pipelines carry one update, and room is all the memory that it needs.
+	room struct {
+		writer         writer
+		waiting        [1]*update
+		writers, chain [1]*writer
+	}
+}
+
+// newPipeline is called with s.mu held.
+func (s *Session) newPipeline(id pipelineKey) *pipeline {
+	p := &pipeline{session: s, pipelineKey: id, record: s.cache.get(id.key), contention: s.cache.contention[id.key]}
+	p.waiting, p.writers, p.chain = p.room.waiting[:0], p.room.writers[:0], p.room.chain[:0]
+	s.pipelines[id] = p
+	return p
 }
 
 // mayStart reports whether the waiting updates should get a writer now.
@@ -79,7 +94,11 @@ func (p *pipeline) start() *writer {
 	if !p.mayStart() {
 		return nil
 	}
-	w := &writer{pipeline: p}
+	w := &p.room.writer
+	if w.pipeline != nil {
+		w = new(writer)
+	}
+	w.pipeline = p
 	p.writers = append(p.writers, w)
 	w.takeWaiting()
 	return w

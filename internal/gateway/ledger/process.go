@@ -69,7 +69,7 @@ func (o *overlap) parse(claim string) error {
 	if len(claim) < attemptAt+8 {
 		return errors.New("it is too short")
 	}
-	b := []byte(claim)
+	b := append(make([]byte, 0, 128), claim...)
 	o.key = kv.Key{Space: Space, Name: claim[:nameSize]}
 	o.goal = entry{state: running, fingerprint: Fingerprint(b[nameSize:]), attempt: binary.LittleEndian.Uint64(b[attemptAt:])}
 	in := field.Read(b[attemptAt+8:])
