@@ -5,6 +5,8 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/state"
@@ -64,4 +66,18 @@ func TestACounterOutsideATransactionStaysWithinItsBounds(t *testing.T) {
 	if least, most, err := seats.Bounds(ctx, "k"); least != 1 || most != 1 {
 		t.Errorf("there are from %d to %d, %v", least, most, err)
 	}
+}
+
+func TestAPutOfTheSameValueRenewsItsRecordInATransactionAsOutside(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		table := keptFor(2)
+		v := statetest.NewStore(t).Deploy(table)
+		for range 2 {
+			must.Pass(t, table.Put(v.Context(), "a", 1))
+			must.Pass(t, state.Atomically(v.Context(), func(ctx context.Context) error { return table.Put(ctx, "b", 1) }))
+			time.Sleep(week * 3 / 2)
+		}
+		wantKept(t, v, table, "ab")
+	})
 }

@@ -91,7 +91,7 @@ func (o *operation) updateInTxn(ctx context.Context, key kv.Key, likelyAbsent bo
 				return err
 			}
 		}
-		return lockAndEdit(op, guess, change)
+		return lockAndEdit(op, guess, false, change)
 	})
 }
 
@@ -115,7 +115,7 @@ func putInTxn[T any](o *operation, d *Declaration, key string, value T) error {
 		})
 	}
 	return o.txn.Start(o.writer(), d.key(key), func(op *txn.Op) error {
-		return d.describe(key, lockAndEdit(op, kv.Record{}, func(old []byte) ([]byte, error) { return guard(replace, old) }))
+		return d.describe(key, lockAndEdit(op, kv.Record{}, true, func(old []byte) ([]byte, error) { return guard(replace, old) }))
 	})
 }
 
@@ -130,12 +130,12 @@ func (o *operation) deleteInTxn(key kv.Key) error {
 const optimisticTries = 2
 
 // lockAndEdit applies an edit to a record, and leaves that locked even if the edit fails or changes nothing.
-// If the guess is right, one write both locks and changes it.
-func lockAndEdit(op *txn.Op, guess kv.Record, change edit) error {
+// If the guess is right, one write both locks and changes it. Always is as in update.
+func lockAndEdit(op *txn.Op, guess kv.Record, always bool, change edit) error {
 	record, locked := guess, false
 	for try := 0; ; try++ {
 		next, err := change(valueOf(record))
-		changes := err == nil && !bytes.Equal(next, valueOf(record))
+		changes := err == nil && (always || !bytes.Equal(next, valueOf(record)))
 		switch {
 		case !changes && locked:
 			return err

@@ -5,11 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/placewell/placewell"
 	"github.com/placewell/placewell/client"
+	"github.com/placewell/placewell/internal/agent/decl"
+	"github.com/placewell/placewell/internal/agent/onebox"
+	"github.com/placewell/placewell/internal/agent/settings"
+	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/placewelltest"
 	"github.com/placewell/placewell/state"
 )
@@ -96,4 +102,19 @@ func TestTheGoClientIsToldAbortedAfterALostReply(t *testing.T) {
 		}
 		wantBalances(p.Context(), t, map[string]int{"a": 0})
 	})
+}
+
+func TestAGatewayThatDoesNotKnowOfAtomicRoutesIsRefusedByName(t *testing.T) {
+	t.Parallel()
+	program := must.Have(decl.Compile(modules))(t)
+	program.Description.Routes[0].Atomic, program.Description.TellCauses = false, true
+	config := onebox.Config{Program: program, Settings: must.Have(settings.Parse(nil, program.Modules))(t)}
+	box := must.Have(onebox.Start(t.Context(), config, onebox.Together(len(modules))))(t)
+	defer box.Close()
+	w := httptest.NewRecorder()
+	path := pathOf(func(http.ResponseWriter, *http.Request) { t.Error("the handler ran") })
+	box.Gateway.ServeHTTP(w, httptest.NewRequest(http.MethodPost, path, nil))
+	if w.Code != http.StatusServiceUnavailable || !strings.Contains(w.Body.String(), "runs Placewell v0.6.0") {
+		t.Errorf("the client was told %d %s", w.Code, w.Body)
+	}
 }
