@@ -158,7 +158,7 @@ func (f *pastFlags) withPast(ctx context.Context, location string, use func(*res
 	if err != nil {
 		return err
 	}
-	catalog, err := opened.Catalog(ctx)
+	catalog, err := opened.Catalog(ctx, archive.EveryShard)
 	if err != nil {
 		return err
 	}

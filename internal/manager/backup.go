@@ -67,6 +67,16 @@ func (s *stores) backupPlan(shards *kv.Map) (kv.BackupPlan, error) {
 	return stored.Plan, nil
 }
 
+// checkBackedUp refuses a new shard that would end the continuous backup, given one of its servers.
+func (s *stores) checkBackedUp(ctx context.Context, next *kv.Map, server string) error {
+	if plan, err := s.backupPlan(next); plan.Given != 0 && err == nil {
+		if d, _ := s.client.Describe(ctx, server); d.Database != "" { // It has just answered a probe.
+			return errors.New("a PostgreSQL shard cannot be part of the continuous backup; run `placewell backup stop` first")
+		}
+	}
+	return nil
+}
+
 // spreadBackupPlan gives every server the plan. If there is none, it says so to the servers of shards that think otherwise.
 func (s *stores) spreadBackupPlan(ctx context.Context) error {
 	topology := s.latest()

@@ -168,7 +168,7 @@ func (s *stores) add(ctx context.Context, servers []string) (*kv.Map, error) {
 			return nil, err
 		}
 	}
-	if err := s.checkNewShard(ctx, servers); err != nil {
+	if err := cmp.Or(s.checkNewShard(ctx, servers), s.checkBackedUp(ctx, next, servers[0])); err != nil {
 		return nil, err
 	}
 	return next, s.replace(next, topology.Map == nil)

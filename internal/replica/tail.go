@@ -1,10 +1,13 @@
 package replica
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"math"
 	"sync"
 
+	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/replica/consensus"
 )
 
@@ -98,7 +101,8 @@ func (g *Group) keptForBackup() uint64 {
 func (g *Group) StateSize() int64 { return g.db.Size() }
 
 // WithFiles calls use with a directory that has the state's files, as of the entry index or a later one.
-func (g *Group) WithFiles(use func(dir string, index uint64) error) error {
+// The context that it gives ends if the files come to take room that the disk lacks.
+func (g *Group) WithFiles(ctx context.Context, use func(ctx context.Context, dir string, index uint64) error) error {
 	return g.use(func() error {
 		before, _ := g.Status()
 		if err := g.storeHeld(); err != nil {
@@ -108,7 +112,17 @@ func (g *Group) WithFiles(use func(dir string, index uint64) error) error {
 		if err != nil {
 			return err
 		}
-		return errors.Join(use(g.db.ExportDir(files), before.Applied), g.db.Unexport(files))
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		g.users.Go(func() {
+			for sleep.For(ctx, housekeeping) {
+				if g.crowdedBy(files) {
+					cancel(ErrDiskFull)
+				}
+			}
+		})
+		err = use(ctx, g.db.ExportDir(files), before.Applied)
+		return errors.Join(cmp.Or(context.Cause(ctx), err), g.db.Unexport(files))
 	})
 }
 

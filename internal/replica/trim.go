@@ -7,6 +7,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/replica/consensus"
+	"github.com/placewell/placewell/internal/replica/statedb"
 )
 
 const (
@@ -57,13 +58,12 @@ func (g *Group) runTrimmer() error {
 // dropUnwantedExports removes the copies that are idle, or that take room which the disk lacks. A copy takes none
 // while the state has the same files, so a disk that is full can still give one to a larger disk.
 func (g *Group) dropUnwantedExports() {
-	g.dropExports(func(e *export) bool {
-		if time.Since(*e.used.Load()) > exportIdle {
-			return true
-		}
-		usage, _ := g.fs.GetDiskUsage(g.config.Dir) // If that fails, any room is too much.
-		return g.freeBelow(shortReserves) && g.db.Outlived(e.FileSet) > usage.AvailBytes/8
-	})
+	g.dropExports(func(e *export) bool { return time.Since(*e.used.Load()) > exportIdle || g.crowdedBy(e.FileSet) })
+}
+
+func (g *Group) crowdedBy(files statedb.FileSet) bool {
+	usage, _ := g.fs.GetDiskUsage(g.config.Dir) // If that fails, any room is too much.
+	return g.freeBelow(shortReserves) && g.db.Outlived(files) > usage.AvailBytes/8
 }
 
 // logOutgrewState reports whether a member that needs the whole log is getting nowhere. If its link is faster

@@ -60,7 +60,9 @@ func (a *archived) awaitShipped() kv.Instant {
 	return now
 }
 
-func (a *archived) catalog() archive.Catalog { return must.Have(a.archive.Catalog(a.t.Context()))(a.t) }
+func (a *archived) catalog() archive.Catalog {
+	return must.Have(a.archive.Catalog(a.t.Context(), archive.EveryShard))(a.t)
+}
 
 // tablesAt returns a store in memory that has some spaces as they were at an instant.
 func (a *archived) tablesAt(at kv.Instant, spaces ...string) kv.Store {

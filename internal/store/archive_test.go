@@ -150,7 +150,7 @@ func TestADamagedContinuousBackupIsRefusedWhileTheStoreServes(t *testing.T) {
 	order := restore.Store{At: a.awaitShipped(), Replace: true, AcceptLoss: true}
 	r.run(1)
 	for _, folder := range []string{"files", "bases", "log"} {
-		paths := must.Have(filepath.Glob(a.plan.Target.Location + "/*-shard-2-*/" + folder + "/[0-9a-f]*"))(t)
+		paths := must.Have(filepath.Glob(a.plan.Target.Location + "/shard-2-*/" + folder + "/[0-9a-f]*"))(t)
 		flip := func() {
 			for _, path := range paths {
 				content := must.Have(os.ReadFile(path))(t)

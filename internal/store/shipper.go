@@ -28,6 +28,8 @@ const (
 	baseEvery = 6 * time.Hour
 	// baseRetry is the pause after a base has failed, since each try flushes the state.
 	baseRetry = 10 * time.Second
+	// pruneRetry is the least time between two prunings, since each lists the whole log.
+	pruneRetry = 30 * time.Second
 )
 
 // backups is a server's part in the continuous backup.
@@ -45,9 +47,9 @@ type shipper struct {
 	plan    kv.BackupPlan
 	archive *archive.Archive
 
-	mu                    sync.Mutex
-	progress              kv.BackupProgress
-	logFailed, baseFailed error
+	mu                                 sync.Mutex
+	progress                           kv.BackupProgress
+	logFailed, baseFailed, pruneFailed error
 }
 
 // keptLog is replica.Config.KeepLog.
@@ -75,7 +77,7 @@ func (s *shipper) run(ctx context.Context) {
 	var in kv.Inspection
 	err := s.viewAnyShard(ctx, nil, func(v *shard.View) { in = v.Inspect() })
 	s.progress = in.Backup
-	if err != nil || in.Held || in.Settings.Format < kv.RowFormat {
+	if err != nil || in.Held || in.Settings.Format < kv.RowFormat || s.wallClock.read() == 0 {
 		return
 	}
 	if s.archive, err = archive.Open(s.plan.Target); err != nil {
@@ -87,7 +89,9 @@ func (s *shipper) run(ctx context.Context) {
 	if chain := archive.ChainName(in.Settings, began.Group, replica.RecoveryEpoch(began.Term)); s.progress.Chain != chain {
 		s.progress = kv.BackupProgress{Chain: chain, From: began.Applied, Index: began.Applied}
 	}
-	if s.progress.Plan != s.plan.Given {
+	// A new plan may have a shorter retention, to make room on a full target.
+	mustPrune := s.progress.Plan != s.plan.Given
+	if mustPrune {
 		s.progress.Plan, s.progress.Base = s.plan.Given, 0
 	}
 	s.backups.current.Store(s)
@@ -97,7 +101,7 @@ func (s *shipper) run(ctx context.Context) {
 	defer bases.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	startBases := sync.OnceFunc(func() { bases.Go(func() { s.runBases(ctx) }) })
+	startBases := sync.OnceFunc(func() { bases.Go(func() { s.runBases(ctx, mustPrune) }) })
 	for now := began; now.Leading && now.Term == began.Term && *s.backups.plan.Load() == s.plan; now, _ = s.group.Status() {
 		next := time.Now().Add(shipEvery)
 		s.noteOutcome(ctx, &s.logFailed, s.shipLog(ctx))
@@ -113,7 +117,7 @@ func (s *shipper) state() kv.BackupProgress {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	p := s.progress
-	if err := cmp.Or(s.logFailed, s.baseFailed); err != nil {
+	if err := cmp.Or(s.logFailed, s.baseFailed, s.pruneFailed); err != nil {
 		p.Problem = err.Error()
 	}
 	return p
@@ -201,13 +205,20 @@ func (s *shipper) shipSegment(ctx context.Context, end archive.Segment) (more bo
 	return last > from.Index && segment.Instant < end.Instant, nil
 }
 
-func (s *shipper) runBases(ctx context.Context) {
+func (s *shipper) runBases(ctx context.Context, mustPrune bool) {
+	var triedPruning time.Time
 	for pause := time.Duration(0); sleep.For(ctx, pause); {
+		if mustPrune && time.Since(triedPruning) > pruneRetry {
+			err := s.prune(ctx)
+			s.noteOutcome(ctx, &s.pruneFailed, err)
+			mustPrune, triedPruning = err != nil, time.Now()
+		}
 		if pause = shipEvery; s.baseIsDue() {
 			err := s.shipBase(ctx)
 			if s.noteOutcome(ctx, &s.baseFailed, err); err != nil {
 				pause = baseRetry
 			}
+			mustPrune = mustPrune || err == nil
 		}
 	}
 }
@@ -217,18 +228,17 @@ func (s *shipper) baseIsDue() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	old := s.seen.Instant().Time().Sub(s.progress.Base.Time()) > min(baseEvery, s.plan.Retention/2)
-	return s.logFailed == nil && (s.progress.Base == 0 || s.baseFailed != nil || old || s.progress.Logged > max(size, leastLog))
+	return s.logFailed == nil && (s.progress.Base == 0 || old || s.progress.Logged > max(size, leastLog))
 }
 
-// shipBase ships the state's files, and then deletes what the retention no longer needs.
+// shipBase ships the state's files.
 func (s *shipper) shipBase(ctx context.Context) error {
 	var base archive.Base
 	chain := s.state().Chain
-	// A view also proves that this server still leads.
-	readInstant := func() error { return s.viewAnyShard(ctx, nil, func(v *shard.View) { base.Instant = v.Instant() }) }
-	err := s.group.WithFiles(func(dir string, index uint64) error {
+	err := s.group.WithFiles(ctx, func(ctx context.Context, dir string, index uint64) error {
 		base.Index = index
-		if err := readInstant(); err != nil {
+		// The rows of a recovered shard have an old instant, and must not stand for the time whose commits they have lost.
+		if err := s.viewAnyShard(ctx, nil, func(v *shard.View) { base.Instant = max(v.Instant(), s.wallClock.read()) }); err != nil {
 			return err
 		}
 		return s.archive.PutBase(ctx, chain, base, dir)
@@ -241,10 +251,24 @@ func (s *shipper) shipBase(ctx context.Context) error {
 			p.Base, p.Logged = base.Instant, 0
 		}
 	})
-	// The listing comes before the proof, so it has no file of a base that a later leader is putting.
-	catalog, err := s.archive.Catalog(ctx)
-	if err = cmp.Or(err, readInstant()); err != nil {
+	return nil
+}
+
+// prune deletes what the retention no longer needs. The first shard also sees to the chains of those that are gone.
+func (s *shipper) prune(ctx context.Context) error {
+	var settings kv.Settings
+	proveLead := func() error { return s.viewAnyShard(ctx, nil, func(v *shard.View) { settings = v.Settings() }) }
+	if err := cmp.Or(proveLead(), s.archive.CheckClaim(ctx, s.backups.cluster)); err != nil {
 		return err
 	}
-	return s.archive.Prune(ctx, catalog, chain, kv.InstantOf(base.Instant.Time().Add(-s.plan.Retention)))
+	shards := archive.OneShard(settings.Index)
+	if settings.Index == settings.Map.Present()[0] {
+		shards = archive.EveryShard
+	}
+	// The listing comes before a proof, so it has no file of a base that a later leader is putting.
+	catalog, err := s.archive.Catalog(ctx, shards)
+	if err = cmp.Or(err, proveLead()); err != nil {
+		return err
+	}
+	return s.archive.Prune(ctx, catalog, s.state().Chain, kv.InstantOf(s.wallClock.read().Time().Add(-s.plan.Retention)))
 }

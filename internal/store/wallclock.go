@@ -42,6 +42,10 @@ func (w *wallClock) now(ctx context.Context, peers *kv.Client, settings kv.Setti
 			sleep.For(ctx, pause)
 		}()
 	}
+	return w.read()
+}
+
+func (w *wallClock) read() kv.Instant {
 	if offset := w.offset.Load(); offset != 0 {
 		return kv.Instant(offset + monotonicMicros())
 	}

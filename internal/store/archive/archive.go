@@ -49,8 +49,8 @@ type objects interface {
 	put(ctx context.Context, name string, content io.Reader, size int64) error
 	// get fails with fs.ErrNotExist if there is no such object.
 	get(ctx context.Context, name string) (io.ReadCloser, error)
-	// list returns the whole names of the objects in a folder, which may be "", and in the folders within it.
-	list(ctx context.Context, folder string) ([]string, error)
+	// list returns the whole names of the objects that begin with prefix and sort after the name after.
+	list(ctx context.Context, prefix, after string) ([]string, error)
 	remove(ctx context.Context, name string) error
 }
 

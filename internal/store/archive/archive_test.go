@@ -43,7 +43,7 @@ func (h history) base(chain string, index uint64, files ...string) {
 	must.Pass(h.t, h.PutBase(h.t.Context(), chain, Base{index, kv.Instant(10 * index)}, dir))
 }
 
-func (h history) catalog() Catalog { return must.Have(h.Catalog(h.t.Context()))(h.t) }
+func (h history) catalog() Catalog { return must.Have(h.Catalog(h.t.Context(), EveryShard))(h.t) }
 
 func TestPruningKeepsJustWhatTheRetentionNeeds(t *testing.T) {
 	t.Parallel()

@@ -8,7 +8,6 @@ import (
 	"io"
 	"io/fs"
 	"net/url"
-	"path"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
@@ -49,33 +48,36 @@ func openBucket(target kv.BackupTarget) (*bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &bucket{*client, name, prefix}, nil
+	return &bucket{*client, name, strings.TrimPrefix(prefix+"/", "/")}, nil
 }
 
 func (b *bucket) put(ctx context.Context, name string, content io.Reader, size int64) error {
-	_, err := b.client.Client.PutObject(ctx, b.name, path.Join(b.prefix, name), content, size, minio.PutObjectOptions{DisableMultipart: true})
+	_, err := b.client.Client.PutObject(ctx, b.name, b.prefix+name, content, size, minio.PutObjectOptions{DisableMultipart: true})
 	return err
 }
 
 func (b *bucket) get(ctx context.Context, name string) (io.ReadCloser, error) {
-	content, _, _, err := b.client.GetObject(ctx, b.name, path.Join(b.prefix, name), minio.GetObjectOptions{})
+	content, _, _, err := b.client.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		err = fmt.Errorf("%s: %w", name, fs.ErrNotExist)
 	}
 	return content, err
 }
 
-func (b *bucket) list(ctx context.Context, folder string) (names []string, _ error) {
-	within := func(folder string) string { return strings.TrimPrefix(path.Join(b.prefix, folder)+"/", "/") }
-	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: within(folder), Recursive: true}) {
+func (b *bucket) list(ctx context.Context, prefix, after string) (names []string, _ error) {
+	options := minio.ListObjectsOptions{Prefix: b.prefix + prefix, Recursive: true}
+	if after != "" {
+		options.StartAfter = b.prefix + after
+	}
+	for object := range b.client.ListObjectsIter(ctx, b.name, options) {
 		if object.Err != nil {
 			return nil, object.Err
 		}
-		names = append(names, strings.TrimPrefix(object.Key, within("")))
+		names = append(names, strings.TrimPrefix(object.Key, b.prefix))
 	}
 	return names, ctx.Err() // The library ends a cancelled listing as if it were whole.
 }
 
 func (b *bucket) remove(ctx context.Context, name string) error {
-	return b.client.RemoveObject(ctx, b.name, path.Join(b.prefix, name), minio.RemoveObjectOptions{})
+	return b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{})
 }

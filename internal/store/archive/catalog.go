@@ -35,12 +35,18 @@ func (r Run) Through(at kv.Instant) Run {
 // A Catalog lists the chains of an archive.
 type Catalog []*Chain
 
-// Catalog lists what the archive holds.
-func (a *Archive) Catalog(ctx context.Context) (Catalog, error) {
+// EveryShard is what the names of all chains begin with.
+const EveryShard = "shard-"
+
+// OneShard returns what the names of a shard's chains begin with.
+func OneShard(shard int) string { return fmt.Sprint(EveryShard, shard+1, "-") }
+
+// Catalog lists the chains of EveryShard, or of OneShard. A week's log has 600,000 objects for each.
+func (a *Archive) Catalog(ctx context.Context, shards string) (Catalog, error) {
 	if _, err := a.owner(ctx); err != nil {
 		return nil, err
 	}
-	names, err := a.list(ctx, "")
+	names, err := a.list(ctx, shards, "")
 	if err != nil {
 		return nil, err
 	}
@@ -51,10 +57,10 @@ func (a *Archive) Catalog(ctx context.Context) (Catalog, error) {
 	}
 	var catalog Catalog
 	for folder, names := range folders {
-		c := &Chain{Name: folder, objects: names}
-		if scans(folder, chainForm, &c.Store, &c.Shard, new(uint64), new(uint64)) {
+		c := &Chain{Name: folder}
+		if scans(folder, chainForm, &c.Shard, &c.Store, new(uint64), new(uint64)) {
 			c.Shard--
-			c.index()
+			c.add(names)
 			catalog = append(catalog, c)
 		}
 	}
@@ -62,15 +68,28 @@ func (a *Archive) Catalog(ctx context.Context) (Catalog, error) {
 	return catalog, nil
 }
 
+// Refresh adds to each chain of a catalog the segments that were put since it was listed.
+func (a *Archive) Refresh(ctx context.Context, catalog Catalog) error {
+	for _, c := range catalog {
+		names, err := a.list(ctx, c.Name+"/log/", Segment{After: c.End().After}.name(c.Name))
+		if err != nil {
+			return err
+		}
+		c.add(names)
+	}
+	return nil
+}
+
 func scans(name, form string, fields ...any) bool {
 	_, err := fmt.Sscanf(name+"\n", form+"\n", fields...)
 	return err == nil
 }
 
-// index finds the chain's bases and runs among its objects.
-func (c *Chain) index() {
+// add takes objects into the chain. No segment among them begins before the last that it has.
+func (c *Chain) add(names []string) {
+	c.objects = append(c.objects, names...)
 	var log []Segment
-	for _, name := range c.objects {
+	for _, name := range names {
 		var b Base
 		var s Segment
 		if name = strings.TrimPrefix(name, c.Name+"/"); scans(name, segmentForm, &s.After, &s.Last, &s.Instant, &s.State) {
@@ -85,7 +104,7 @@ func (c *Chain) index() {
 		switch n := len(c.Runs); {
 		case n == 0 || s.After > c.Runs[n-1].last().Last:
 			c.Runs = append(c.Runs, Run{s})
-		case s.Last >= c.Runs[n-1].last().Last:
+		case s.Last >= c.Runs[n-1].last().Last && s != c.Runs[n-1].last():
 			c.Runs[n-1] = append(c.Runs[n-1], s)
 		}
 	}
@@ -167,20 +186,29 @@ func (c Catalog) Windows() (windows []Window) {
 	return windows
 }
 
-// Latest returns the last instant that every shard's backup has reached, or 0 if there is no backup.
-// It passes over the shards that were removed.
-func (c Catalog) Latest() (latest kv.Instant) {
+// Latest returns the last instant as of which every shard that there was then can be given, or 0.
+func (c Catalog) Latest() kv.Instant {
+	var candidates []kv.Instant
 	windows := c.Windows()
-	last := map[int]Window{}
 	for _, w := range windows {
-		if w.Store == windows[len(windows)-1].Store {
-			last[w.Shard], latest = w, max(latest, w.To)
+		candidates = append(candidates, w.To)
+	}
+	slices.Sort(candidates)
+	for _, at := range slices.Backward(candidates) {
+		var store uint64
+		given := c.At(at)
+		for _, s := range given {
+			store = s.Store
+		}
+		lacks := func(w Window) bool {
+			removed := func(c *Chain) bool {
+				return c.Store == store && c.Shard == w.Shard && c.End().State == Vacant && c.End().Instant <= at
+			}
+			return w.Store == store && w.From <= at && given[w.Shard].Chain == nil && !slices.ContainsFunc(c, removed)
+		}
+		if !slices.ContainsFunc(windows, lacks) {
+			return at
 		}
 	}
-	for _, w := range last {
-		if w.End().State != Vacant {
-			latest = min(latest, w.To)
-		}
-	}
-	return latest
+	return 0
 }

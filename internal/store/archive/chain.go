@@ -23,9 +23,9 @@ import (
 
 // The forms of the objects' names.
 const (
-	chainForm   = "store-%d-shard-%d-%x-%d"
+	chainForm   = EveryShard + "%d-store-%d-%x-%d"
 	baseForm    = "bases/%d-%d"
-	segmentForm = "log/%d-%d-%d-%s"
+	segmentForm = "log/%020d-%d-%d-%s"
 	filesFolder = "/files/"
 )
 
@@ -38,7 +38,7 @@ const (
 
 // ChainName names the chain of a shard whose replica group and lineage are given.
 func ChainName(settings kv.Settings, group, lineage uint64) string {
-	return fmt.Sprintf(chainForm, settings.Map.Store(), settings.Index+1, group, lineage)
+	return fmt.Sprintf(chainForm, settings.Index+1, settings.Map.Store(), group, lineage)
 }
 
 // A Base is a shard's files at one moment. They have at least the log up to Index, and no commit after Instant.
@@ -116,7 +116,7 @@ func (a *Archive) PutBase(ctx context.Context, chain string, b Base, dir string)
 	if err != nil {
 		return err
 	}
-	present, err := a.list(ctx, chain+filesFolder)
+	present, err := a.list(ctx, chain+filesFolder, "")
 	if err != nil {
 		return err
 	}

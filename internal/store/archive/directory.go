@@ -8,6 +8,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"strings"
 
 	"github.com/google/renameio/v2"
 
@@ -40,9 +41,14 @@ func (d directory) get(_ context.Context, name string) (io.ReadCloser, error) {
 	return os.Open(filepath.Join(string(d), name))
 }
 
-func (d directory) list(_ context.Context, folder string) (names []string, err error) {
-	err = fs.WalkDir(os.DirFS(string(d)), path.Clean(folder), func(name string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() {
+func (d directory) list(_ context.Context, prefix, after string) (names []string, err error) {
+	root := path.Dir(prefix)
+	err = fs.WalkDir(os.DirFS(string(d)), root, func(name string, entry fs.DirEntry, err error) error {
+		switch wanted := strings.HasPrefix(name, prefix); {
+		case err != nil || name == root:
+		case entry.IsDir() && !wanted:
+			return fs.SkipDir
+		case !entry.IsDir() && wanted && name > after:
 			names = append(names, name)
 		}
 		return unlessAbsent(err)

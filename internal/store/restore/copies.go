@@ -28,6 +28,9 @@ type Past struct {
 	archive *archive.Archive
 	dir     string
 	copies  map[int]*shardCopy
+	// The copies have the later keys of each chain up to its instant in keysTo, with their ages as of now.
+	keysTo map[string]kv.Instant
+	now    kv.Instant
 }
 
 // A shardCopy is one shard of a Past.
@@ -55,11 +58,14 @@ func (c *shardCopy) change(edit func(*shard.Batch) error) error {
 
 // Fetch builds the store as of an instant, or the latest one if that is 0, in a new directory within scratch.
 func Fetch(ctx context.Context, from *archive.Archive, catalog archive.Catalog, at kv.Instant, scratch string) (*Past, error) {
+	if at = cmp.Or(at, catalog.Latest()); at == 0 {
+		return nil, errors.New("the backup does not have the files of every shard yet")
+	}
 	dir, err := os.MkdirTemp(scratch, "placewell-restore-")
 	if err != nil {
 		return nil, err
 	}
-	p := &Past{At: cmp.Or(at, catalog.Latest()), archive: from, dir: dir, copies: map[int]*shardCopy{}}
+	p := &Past{At: at, now: at, keysTo: map[string]kv.Instant{}, archive: from, dir: dir, copies: map[int]*shardCopy{}}
 	sources := catalog.At(p.At)
 	for i := range sources {
 		p.copies[i] = new(shardCopy)
@@ -146,7 +152,7 @@ func (p *Past) assignSlots(catalog archive.Catalog) error {
 		}
 	}
 	if len(missing) > 0 {
-		return fmt.Errorf("the backup does not have every shard as of %v; it has %v", p.At, catalog.Windows())
+		return fmt.Errorf("the backup does not have every shard as of %v; it has %v, and no shard for the first seconds after it was added", p.At, catalog.Windows())
 	}
 	return nil
 }

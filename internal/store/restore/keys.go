@@ -44,35 +44,37 @@ func (r *Store) checkLoss(catalog archive.Catalog, at kv.Instant, willClose func
 }
 
 // keepLaterKeys adds to the copies each record of space that was written after their instant, and has not expired since.
-// It also moves their time on to the end of the backup.
+// It also moves their time on to the end of the backup. A second call reads only what is new.
 func (p *Past) keepLaterKeys(ctx context.Context, catalog archive.Catalog, m *kv.Map, space string) error {
-	var end kv.Instant
+	end := p.now
 	for _, c := range catalog {
 		end = max(end, c.End().Instant)
 	}
 	for _, i := range m.Present() {
-		if err := p.copies[i].change(func(b *shard.Batch) error { b.Reach(p.At, end); return nil }); err != nil {
+		if err := p.copies[i].change(func(b *shard.Batch) error { b.Reach(p.now, end); return nil }); err != nil {
 			return err
 		}
 	}
+	p.now = end
 	reading, ctx := errgroup.WithContext(ctx)
 	for _, c := range catalog {
-		log, _ := c.After(p.At)
+		log, _ := c.After(max(p.At, p.keysTo[c.Name]))
+		p.keysTo[c.Name] = c.End().Instant
 		reading.Go(func() error {
-			return p.archive.ReadLog(ctx, c.Name, log, func(commands [][]byte) error { return p.keepKeysIn(commands, end, m, space) })
+			return p.archive.ReadLog(ctx, c.Name, log, func(commands [][]byte) error { return p.keepKeysIn(commands, m, space) })
 		})
 	}
 	return reading.Wait()
 }
 
-func (p *Past) keepKeysIn(commands [][]byte, end kv.Instant, m *kv.Map, space string) error {
+func (p *Past) keepKeysIn(commands [][]byte, m *kv.Map, space string) error {
 	var keys []kv.Entry
 	var floor uint64
 	for _, encoded := range commands {
 		command, err := embedded.ParseCommand(encoded)
 		if written := shard.InstantIn(command.Rows); err == nil && written > p.At {
 			floor = max(floor, shard.FloorIn(command.Rows))
-			keys, err = shard.WrittenIn(keys, command.Rows, space, max(end.Time().Sub(written.Time()), 0))
+			keys, err = shard.WrittenIn(keys, command.Rows, space, max(p.now.Time().Sub(written.Time()), 0))
 		}
 		if err != nil {
 			return err

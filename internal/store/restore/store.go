@@ -49,7 +49,7 @@ type Store struct {
 
 // Run restores the store into the shards of the client's map. After an error, it may be run again.
 func (r *Store) Run(ctx context.Context) (err error) {
-	catalog, err := r.From.Catalog(ctx)
+	catalog, err := r.From.Catalog(ctx, archive.EveryShard)
 	if err != nil {
 		return err
 	}
@@ -64,6 +64,9 @@ func (r *Store) Run(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, past.Close()) }()
 	// Fetching may have taken hours.
+	if catalog, err = r.From.Catalog(ctx, archive.EveryShard); err != nil {
+		return err
+	}
 	topology, err := r.check(ctx, catalog, at)
 	if err != nil {
 		return err
@@ -73,7 +76,11 @@ func (r *Store) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if catalog, err = r.stop(ctx, topology, at); err == nil {
+	// Most of the later keys are read while the store still serves.
+	if err := past.keepLaterKeys(ctx, catalog, topology.Map, r.KeySpace); err != nil {
+		return err
+	}
+	if err = r.stop(ctx, topology, catalog, at); err == nil {
 		err = past.keepLaterKeys(ctx, catalog, topology.Map, r.KeySpace)
 	}
 	if err != nil {
@@ -109,20 +116,20 @@ func (r *Store) check(ctx context.Context, catalog archive.Catalog, at kv.Instan
 	return topology, r.checkLoss(catalog, at, func(c *archive.Chain) bool { return isShipping(topology, c) })
 }
 
-// stop stops the shards, and returns the catalog once it has the last commits of those that are being backed up.
-func (r *Store) stop(ctx context.Context, topology *kv.Topology, at kv.Instant) (archive.Catalog, error) {
+// stop stops the shards, and waits until the catalog has the last commits of those that are being backed up.
+func (r *Store) stop(ctx context.Context, topology *kv.Topology, catalog archive.Catalog, at kv.Instant) error {
 	for i, in := range topology.Shards {
 		if in.Answered() && !in.Held {
 			if err := r.Client.Stop(ctx, i); err != nil {
-				return nil, err
+				return err
 			}
 		}
 	}
 	awaited := func(c *archive.Chain) bool { return isShipping(topology, c) && c.End().State == archive.Serving }
 	for end := time.Now().Add(settleWithin); ; {
-		catalog, err := r.From.Catalog(ctx)
+		err := r.From.Refresh(ctx, catalog)
 		if err != nil || !slices.ContainsFunc(catalog, awaited) || time.Now().After(end) || !sleep.For(ctx, pollEvery) {
-			return catalog, cmp.Or(err, r.checkLoss(catalog, at, func(*archive.Chain) bool { return false }))
+			return cmp.Or(err, r.checkLoss(catalog, at, func(*archive.Chain) bool { return false }))
 		}
 	}
 }

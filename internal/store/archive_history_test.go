@@ -1,0 +1,77 @@
+package store_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/restore"
+	"github.com/placewell/placewell/internal/transport/pki"
+)
+
+func TestAContinuousBackupKeepsTheWritesThatARecoveryLost(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	servers := c.addShard(3, "")
+	c.addShard(1, "")
+	a, r := c.startBackup(c.backupDirectory()), &rounds{t: t, client: c.client(pki.Process)}
+	r.run(1)
+	servers[0].stop()
+	r.run(2)
+	before := a.awaitShipped()
+	c.recoverFrom(servers[0], servers)
+	must.Eventually(t, "the stopped shard has a new base", func() bool {
+		p := a.progress(0)
+		return p.Base > before || len(a.catalog().Windows()) == 3
+	})
+	c.resume(0)
+	a.awaitShipped()
+	wantValues(t, a.tablesAt(before, "rounds"), "3", roundKeys()...)
+}
+
+func TestAContinuousBackupRestoresTheMiddleOfAShardsRemoval(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	for range 3 {
+		c.addShard(1, "")
+	}
+	a, r := c.startBackup(c.backupDirectory()), &rounds{t: t, client: c.client(pki.Process)}
+	kept := fill(t, c.store(), "kept", 600)
+	r.run(1)
+	next, moved := must.Have(c.shards.Remove(0))(t), make(chan error, 1)
+	go func() { moved <- c.manager.Install(t.Context(), next) }()
+	for r.run(1); len(moved) == 0; {
+		r.run(1)
+	}
+	must.Pass(t, <-moved)
+	c.shards = next.Settled()
+	c.manager.SetMap(c.shards)
+	a.awaitShipped()
+
+	first, last := r.committed[0], r.committed[len(r.committed)-1]
+	must.Eventually(t, "the removed shard holds nothing back", func() bool { return a.catalog().Latest() >= last })
+	for part := range kv.Instant(12) {
+		at := first + (last-first)*part/12
+		s := a.tablesAt(at, "rounds", "kept")
+		if r.wantAsOf(s, at); len(contents(t, s, "kept")) != len(kept) {
+			t.Fatalf("records are missing as of %v", at)
+		}
+	}
+	middle := (first + last) / 2
+	must.Pass(t, a.restoreInto(t.Context(), c, restore.Store{At: middle, Replace: true, AcceptLoss: true}))
+	if r.wantAsOf(c.store(), middle); len(contents(t, c.store(), "kept")) != len(kept) {
+		t.Error("records are missing from the restored store")
+	}
+}
+
+func TestAContinuousBackupIsNotRestoredIntoPostgres(t *testing.T) {
+	t.Parallel()
+	primary, c, other := startPostgres(t), newCluster(t), newCluster(t)
+	c.addShard(1, "")
+	other.addShard(1, primary.URL(primary.Address))
+	err := c.startBackup(c.backupDirectory()).restoreInto(t.Context(), other, restore.Store{AcceptLoss: true})
+	if err == nil || !strings.Contains(err.Error(), "shard 1 is on PostgreSQL") {
+		t.Errorf("the restore gave %v", err)
+	}
+}
