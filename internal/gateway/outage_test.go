@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/route"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -50,9 +48,7 @@ func TestAnEntryModulesOutageIsNoOverload(t *testing.T) {
 		}
 		requests.Wait()
 	})
-	var wrong error
 	if n := refused.Load(); n > 0 {
-		wrong = fmt.Errorf("%d requests were refused that came after the module was back", n)
+		t.Errorf("%d requests were refused that came after the module was back", n)
 	}
-	knownbug.ExpectRace(t, "outage-of-entry-module-counts-as-queue", wrong)
 }

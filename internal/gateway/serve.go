@@ -183,6 +183,7 @@ func (q *request) forward(began time.Time) error {
 	case q.stream != nil:
 	case err == nil:
 		q.queued, q.measured = q.sent.Sub(began)+q.reply.Queued, true
+	case q.sent.IsZero(): // The module had no replica. That is an outage, which admitting fewer requests would not shorten.
 	case errors.Is(err, outcome.ErrRefused), errors.Is(q.life.Err(), context.DeadlineExceeded):
 		// When nothing comes back at all, these are the only sign of a queue.
 		q.queued, q.measured = time.Since(began), true
