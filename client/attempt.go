@@ -21,6 +21,8 @@ type attempt struct {
 	// again says that another attempt is safe, and may do better.
 	again      bool
 	retryAfter time.Duration
+	// saturated says that the gateway has no CPU to spare for retries.
+	saturated bool
 }
 
 // attempt calls the base once. Go's transport resends a request that has a key, or
@@ -166,5 +168,5 @@ func (x *exchange) judge(r *http.Response) attempt {
 	if outcomeOf(r) == "aborted" && !followed {
 		cause = fmt.Errorf("%w: %w", ErrAborted, cause)
 	}
-	return attempt{cause: cause, again: again, retryAfter: time.Duration(seconds) * time.Second}
+	return attempt{cause: cause, again: again, saturated: r.Header.Get("Placewell-Saturated") != "", retryAfter: time.Duration(seconds) * time.Second}
 }

@@ -88,7 +88,7 @@ func (e *Error) Error() string {
 func (e *Error) Unwrap() error { return e.Err }
 
 // Transport is an http.RoundTripper. Its zero value is ready, and it is safe for
-// concurrent use.
+// concurrent use. Share one, since its requests have one budget for retries to saturated gateways.
 //
 // GET, HEAD, OPTIONS and TRACE get no key, which would cost two durable writes:
 // HTTP defines them as harmless to repeat. Set KeyHeader on one that is not.
@@ -102,6 +102,8 @@ type Transport struct {
 	// again when a request with a key first loses its answer, but then ends within
 	// 90 seconds of the first attempt.
 	Patience time.Duration
+
+	budget budget
 }
 
 // RoundTrip sends the request until it has a final answer, its context ends or
@@ -110,7 +112,7 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	x := &exchange{
 		base: cmp.Or(t.Base, http.DefaultTransport), request: request.Clone(beforeTimeout(request)),
 		giveUp: time.Now().Add(cmp.Or(t.Patience, DefaultPatience)), outwaits: t.Patience == 0,
-		backoff: sleep.Backoff{First: firstPause, Longest: longestPause},
+		backoff: sleep.Backoff{First: firstPause, Longest: longestPause}, budget: &t.budget,
 	}
 	if x.request.Header == nil {
 		x.request.Header = http.Header{}
@@ -243,6 +245,7 @@ type exchange struct {
 	giveUp    time.Time
 	backoff   sleep.Backoff
 	retries   int
+	budget    *budget
 	// outwaits says that giveUp moves on for as long as the key is running.
 	outwaits bool
 	// renewable is the time up to which renew may move giveUp, or zero.
@@ -259,14 +262,22 @@ func (x *exchange) run() (*http.Response, error) {
 	for {
 		a := x.attempt()
 		if a.answer != nil {
+			x.budget.noteAnswer()
 			return a.answer, nil
 		}
 		if !a.again {
 			return nil, x.failure(a.cause)
 		}
-		if err := x.wait(a.retryAfter); err != nil {
+		err := x.wait(a.retryAfter)
+		for err == nil && a.saturated && !x.budget.spend() {
+			err = x.wait(a.retryAfter)
+		}
+		if err != nil {
 			return nil, x.failure(fmt.Errorf("%w; %w", a.cause, err))
 		}
+		x.retries++
+		x.request = x.request.Clone(x.request.Context()) // the base may still be reading the last attempt's header
+		x.request.Header.Set(RetryHeader, strconv.Itoa(x.retries))
 	}
 }
 
@@ -307,9 +318,6 @@ func (x *exchange) wait(atLeast time.Duration) error {
 	if x.doubt && time.Now().After(x.lastSend()) { // The process was paused.
 		return errNoPatience
 	}
-	x.retries++
-	x.request = x.request.Clone(ctx) // the base may still be reading the last attempt's header
-	x.request.Header.Set(RetryHeader, strconv.Itoa(x.retries))
 	return nil
 }
 
