@@ -1,6 +1,7 @@
 # Overload that feeds itself
 
 This continues [overload](overload.md) and [overload-probing](overload-probing.md), and its rules replace theirs where they differ.
+**Its rules for packets, patience and the port are superseded** by [overload-connections](overload-connections.md).
 
 **Problem.** With HTTP/1.1 clients that give up after 1 s and try again, 10 s at half the CPU took a fleet down for good. The goals are 80% of the goodput
 that the CPU allows during a trigger, recovery within 3 s, and no lease lost. **The goodput goal is missed in most runs. Recovery is met only while

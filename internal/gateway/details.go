@@ -3,27 +3,67 @@ package gateway
 import (
 	"bytes"
 	"strings"
+	"time"
+	"unicode/utf8"
 
 	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/placewell/placewell/internal/transport/header"
 )
 
-// A hot key is looked for in the first maxDetails headers, and in as many fields of the body's first detailBytes.
-const maxDetails, detailBytes = 24, 1 << 10
+const (
+	// A hot key is looked for in the first maxDetails headers, and in as many fields of the body's first detailBytes.
+	maxDetails, detailBytes = 24, 1 << 10
+	// firstMessageWait is how long a call's first message is waited for. It usually comes in the packet of the head.
+	firstMessageWait = 5 * time.Millisecond
+	// messagePrefix is the flags and length before each message of gRPC and its kin.
+	messagePrefix = 5
+)
 
-// detailsOf returns hashes of the parts of a request, beside its URL, that may name a key. It does not parse
-// the body, but cuts it where JSON, XML and forms end their fields.
+// details returns hashes of the parts of the request, beside its URL, that may name a key.
+func (q *request) details() []uint64 {
+	body := q.bodyRead()
+	if q.upload != nil && q.upload.ahead != nil {
+		body = q.upload.ahead.peek(firstMessageWait)
+	}
+	if p := protocolOf(q.r, q.header); p != plainHTTP && p != connectUnary {
+		body = body[min(len(body), messagePrefix):]
+	}
+	return detailsOf(q.header, body[:min(len(body), detailBytes)])
+}
+
+// detailsOf does not know the body's format, so it cuts the body in two ways. A wrong cut only yields
+// parts that tell no requests apart. The second is where JSON, XML and forms end their fields, and where binary formats end their text.
 func detailsOf(fields header.List, body []byte) []uint64 {
-	details := make([]uint64, 0, 2*maxDetails)
-	endsField := func(c rune) bool { return strings.ContainsRune(",&{}[]<>\n", c) }
-	for field := range bytes.FieldsFuncSeq(body[:min(len(body), detailBytes)], endsField) {
-		if len(details) < maxDetails {
+	details := appendProtobufFields(make([]uint64, 0, 3*maxDetails), body)
+	endsField := func(c rune) bool { return c < ' ' || c == utf8.RuneError || strings.ContainsRune(",&{}[]<>", c) }
+	most := len(details) + maxDetails
+	for field := range bytes.FieldsFuncSeq(body, endsField) {
+		if len(details) < most {
 			details = append(details, xxhash.Sum64(bytes.TrimSpace(field)))
 		}
 	}
 	for _, f := range fields[:min(len(fields), maxDetails)] {
 		details = append(details, xxhash.Sum64String(f.Name)+3*xxhash.Sum64String(strings.Join(f.Values, ",")))
+	}
+	return details
+}
+
+// appendProtobufFields hashes the fields of a message, and of those nested in it, for as far as it parses.
+func appendProtobufFields(details []uint64, message []byte) []uint64 {
+	for len(details) < maxDetails {
+		_, kind, size := protowire.ConsumeField(message)
+		if size < 0 {
+			break
+		}
+		details = append(details, xxhash.Sum64(message[:size]))
+		if kind == protowire.BytesType {
+			_, _, tagSize := protowire.ConsumeTag(message)
+			nested, _ := protowire.ConsumeBytes(message[tagSize:])
+			details = appendProtobufFields(details, nested)
+		}
+		message = message[size:]
 	}
 	return details
 }

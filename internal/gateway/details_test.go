@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"testing"
@@ -11,13 +12,12 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 // saturateAKey sends one key twice as often as its owner can serve it, among requests for others.
 // It returns an error if the owner's queue is long after 30 s, or another key is refused.
-func saturateAKey(t *testing.T, request func(key string, id int) (body, header string)) (wrong error) {
+func saturateAKey(t *testing.T, request func(key string, id int) (body, header string), changes ...func(*http.Request)) (wrong error) {
 	synctest.Test(t, func(t *testing.T) {
 		const work, every, hotParts = 100 * time.Millisecond, 10 * time.Millisecond, 5
 		var mu sync.Mutex
@@ -42,7 +42,16 @@ func saturateAKey(t *testing.T, request func(key string, id int) (body, header s
 			}
 			requests.Go(func() {
 				body, header := request(key, id)
-				if code := r.post("/only", body, "Customer", header).Code; code != http.StatusOK && key != "hot" {
+				w, sent := httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/only", strings.NewReader(body))
+				sent.Header.Set("Customer", header)
+				for _, change := range changes {
+					change(sent)
+				}
+				r.ServeHTTP(w, sent)
+				if w.Header().Get(OutcomeHeader) == "refused" && key != "hot" {
+					t.Errorf("a request for %s was refused", key)
+				}
+				if code := w.Code; code != http.StatusOK && key != "hot" {
 					t.Errorf("a request for %s got %d", key, code)
 				}
 			})
@@ -71,7 +80,22 @@ func TestAHotKeyOutsideTheURLIsLimited(t *testing.T) {
 }
 
 func TestAHotKeyInABinaryBodyIsLimited(t *testing.T) {
-	knownbug.Expect(t, "hot-key-in-body-queues", saturateAKey(t, func(key string, id int) (string, string) {
-		return fmt.Sprintf("\x0a\x04%04d\x12\x06%-6s", id, key), "a"
-	}))
+	asGRPC := func(r *http.Request) {
+		r.ProtoMajor, r.ContentLength = 2, -1
+		r.Header.Set("Content-Type", "application/grpc")
+	}
+	for name, c := range map[string]struct {
+		format  string
+		changes []func(*http.Request)
+	}{
+		"protobuf": {format: "\x0a\x04%04d\x12\x06%-6s"},
+		"CBOR":     {format: "\x82\x44%04d\x81\x66%-6s"},
+		// The numbers and their tags read as one piece of text, so only parsing tells them apart.
+		"a nested number in a gRPC stream": {"\x00\x00\x00\x00\x10\x0a\x0e\x2d%04d\x31%-8s", []func(*http.Request){asGRPC}},
+	} {
+		request := func(key string, id int) (string, string) { return fmt.Sprintf(c.format, id, key), "a" }
+		if err := saturateAKey(t, request, c.changes...); err != nil {
+			t.Errorf("in %s: %v", name, err)
+		}
+	}
 }

@@ -33,10 +33,10 @@ type egress struct {
 
 	mu sync.Mutex // it is taken before Gateway.mu
 	// pending holds the samples since the last that was acknowledged, oldest first, each of another connection.
-	pending     []sampledResponse
-	busy        time.Duration // see overload.Backlog
-	lastArrival clock.Time
-	hurried     bool
+	pending        []sampledResponse
+	busy           time.Duration // see overload.Backlog
+	lastArrival    clock.Time
+	hurried, tight bool
 	// saturated is what the cores' ticks said at coresAt.
 	saturated bool
 	ticks     cores.Ticks
@@ -93,12 +93,10 @@ func (g *Gateway) watchEgress(now clock.Time) {
 func (g *Gateway) checkEgress(now clock.Time) {
 	e := &g.egress
 	backlog := overload.Backlog{Late: g.lateness(now), Busy: e.busy}
-	if backlog.Late > overload.ShortBacklog/3 && !g.saturated(now) {
-		backlog.Late = 0
-	}
+	backlog.Saturated = (e.tight || backlog.Late > overload.LeastBacklog/2) && g.saturated(now)
 	g.mu.Lock()
 	throttle := g.gate.NoteBacklog(now, backlog)
-	e.hurried = g.gate.Hurried(now)
+	e.hurried, e.tight = g.gate.Hurried(now), g.gate.Tight()
 	g.mu.Unlock()
 	if !throttle && e.timer == nil {
 		return
@@ -123,7 +121,9 @@ func (g *Gateway) saturated(now clock.Time) bool {
 	e := &g.egress
 	if now.Sub(e.coresAt) >= coresSpan {
 		ticks := g.readCores()
-		e.saturated, e.ticks, e.coresAt = ticks.IdleSince(e.ticks) < mostIdle, ticks, now
+		// A mean since long ago says nothing of a surge, which will not wait for the next reading.
+		stale := now.Sub(e.coresAt) > 4*coresSpan
+		e.saturated, e.ticks, e.coresAt = stale || ticks.IdleSince(e.ticks) < mostIdle, ticks, now
 	}
 	return e.saturated
 }

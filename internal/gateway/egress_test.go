@@ -47,6 +47,9 @@ func TestUnacknowledgedResponsesRefuseRequestsAndThrottleConnections(t *testing.
 					time.Sleep(c.gap)
 					if synctest.Wait(); w.Code == http.StatusServiceUnavailable {
 						refused++
+						if w.Header().Get(SaturatedHeader) != "true" {
+							t.Error("a refusal does not tell proxies that the machine is saturated")
+						}
 					}
 				}
 				if (refused > 0) != c.behind || throttled.Load() != c.behind {

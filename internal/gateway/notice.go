@@ -17,6 +17,7 @@ const (
 	MismatchHeader        = headerPrefix + "Mismatch"
 	HandlerStatusHeader   = headerPrefix + "Handler-Status"
 	HeadDigestHeader      = headerPrefix + "Head-Digest"
+	SaturatedHeader       = headerPrefix + "Saturated"
 )
 
 type outcomeName uint8

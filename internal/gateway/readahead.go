@@ -3,6 +3,7 @@ package gateway
 import (
 	"io"
 	"sync"
+	"time"
 )
 
 // A readAhead reads the start of a body as it arrives, since net/http does not say how much it has
@@ -52,6 +53,21 @@ func (a *readAhead) count() {
 	} else {
 		a.hold(int64(len(a.data)))
 	}
+}
+
+// peek returns what has arrived and is not yet taken. If there is nothing, it waits for at most d.
+func (a *readAhead) peek(d time.Duration) []byte {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if len(a.data) == 0 && !a.stopped {
+		defer time.AfterFunc(d, func() {
+			a.mu.Lock()
+			defer a.mu.Unlock()
+			a.arrived.Signal()
+		}).Stop()
+		a.arrived.Wait()
+	}
+	return a.data
 }
 
 // take returns nothing only once all that was read ahead has been taken, and the rest of the body is free to read.

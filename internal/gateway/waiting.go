@@ -35,7 +35,9 @@ func (q *request) takeTurn() (waited bool) {
 	q.cohort = q.match.entry.account.arrive(began)
 	url := overload.URL{Path: q.r.URL.Path, Query: q.r.URL.RawQuery}
 	if q.limiter.WantsDetails(began) {
-		url.Details = detailsOf(q.header, q.bodyRead())
+		g.mu.Unlock()
+		url.Details = q.details()
+		g.mu.Lock()
 	}
 	if q.limiter.Enter(began, &q.ticket, url, &g.gate) {
 		g.mu.Unlock()
@@ -49,8 +51,12 @@ func (q *request) takeTurn() (waited bool) {
 	turn := make(chan struct{})
 	pause := q.limiter.Wait(began, &q.ticket, patience, retriesOf(q.header), func() { close(turn) })
 	if pause == 0 {
+		saturated := g.gate.Tight()
 		g.mu.Unlock()
 		q.turnedAway = true
+		if saturated {
+			q.w.Header().Set(SaturatedHeader, "true")
+		}
 		return false
 	}
 	drained := g.unpin(q.version, began)

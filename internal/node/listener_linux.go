@@ -24,6 +24,7 @@ func setPortState(listener net.Listener, state portState) error {
 	if state != ignoring {
 		filter = filter[len(filter)-1:]
 	}
+	defer delayAcknowledgements(listener) // listening again undoes it
 	return withDescriptor(listener, func(fd int) error {
 		if state == refusing {
 			// Another socket could bind the port while this one does not listen, if both allowed its reuse.
@@ -33,6 +34,13 @@ func setPortState(listener net.Listener, state portState) error {
 		program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
 		attached := unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &program)
 		return errors.Join(reusable, attached, unix.Listen(fd, math.MaxInt32)) // the kernel lowers that to its own limit, which Go asks for too
+	})
+}
+
+// delayAcknowledgements has a listener's connections acknowledge their first request with its response, as they do later ones.
+func delayAcknowledgements(listener net.Listener) {
+	_ = withDescriptor(listener, func(fd int) error { // a failure only costs each connection a packet
+		return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0)
 	})
 }
 

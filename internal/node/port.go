@@ -11,13 +11,13 @@ import (
 )
 
 const (
-	// A rush is rushCount connections that are ignored within rushTime.
-	rushCount, rushTime = 20, 400 * time.Millisecond
-	// After a rush, connections are ignored for handshakeTime more, so that none is under way, and then refused for
-	// refuseTime. That begins before an ignored client sends its packet again, which it does after a second.
-	handshakeTime, refuseTime = 300 * time.Millisecond, 1500 * time.Millisecond
-	// The port then listens for trialTime. If no handshake gets through, it refuses again, up to maxRefusals times in a row.
-	trialTime, maxRefusals = 150 * time.Millisecond, 8
+	// A port that has been throttled for longestIgnoring refuses connections for refuseTime.
+	// That begins before an ignored client sends its packet again, which it does after a second.
+	longestIgnoring, refuseTime = 800 * time.Millisecond, 1500 * time.Millisecond
+	// The port then listens for trialTime. If no handshake has got through after handshakeTime more,
+	// while rushCount others have tried to begin, it refuses again, up to maxRefusals times in a row.
+	trialTime, handshakeTime = 150 * time.Millisecond, 300 * time.Millisecond
+	rushCount, maxRefusals   = 20, 8
 )
 
 // portState is what a port does with the first packet of a handshake.
@@ -34,7 +34,7 @@ const (
 // A connection costs more packets than a request, and HTTP/1 clients open one for each request that is late. So while the
 // machine is behind with its packets, new connections are ignored, and their clients use those that they have. That bounds
 // the packets which leases and calls wait behind. But an ignored client repeats its packet many times, and its requests
-// queue until they time out. So after a rush the port refuses connections for a moment, which ends both.
+// queue until they time out. So if the machine stays behind, the port refuses connections for a moment, which ends both.
 type Port struct {
 	net.Listener
 	// fixed says that its number was chosen. The kernel would give another to a port that stopped listening.
@@ -45,7 +45,7 @@ type Port struct {
 	state           portState
 	behind, leaving bool
 	staying         bool          // in a state, for a set time
-	watching        bool          // watchForRush is running
+	lasting         *time.Timer   // runs once it has been throttled for longestIgnoring
 	reopened        chan struct{} // not nil while it refuses
 }
 
@@ -60,6 +60,7 @@ func ListenForClients(ctx context.Context, address string) (*Port, error) {
 	if err != nil {
 		return nil, err
 	}
+	delayAcknowledgements(listener)
 	_, number, _ := net.SplitHostPort(address) // Listen has checked it
 	return &Port{Listener: listener, fixed: number != "" && number != "0"}, nil
 }
@@ -86,9 +87,12 @@ func (p *Port) Accept() (net.Conn, error) {
 func (p *Port) throttle(behind bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if behind && p.fixed && !p.watching {
-		p.watching = true
-		go p.watchForRush(ignoredConnections(p.Listener))
+	switch {
+	case !p.fixed || behind == p.behind:
+	case behind:
+		p.lasting = time.AfterFunc(longestIgnoring, p.refuse)
+	default:
+		p.lasting.Stop()
 	}
 	p.behind = behind
 	p.settle()
@@ -102,27 +106,31 @@ func (p *Port) leave() {
 	p.settle()
 }
 
-// watchForRush is given how many connections had been ignored so far.
-func (p *Port) watchForRush(before int) {
-	time.Sleep(rushTime)
+// refuse runs once the port has been throttled for longestIgnoring, so no handshake is under way that it would reset.
+func (p *Port) refuse() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if ignoredConnections(p.Listener)-before >= rushCount && !p.leaving {
-		slog.Warn("refusing new connections for a moment, since the machine cannot keep up with its packets")
-		p.refuseUntilClear()
-		p.settle()
+	if !p.behind || p.leaving || p.staying {
+		return
 	}
-	p.watching = false
+	slog.Warn("refusing new connections for a moment, since the machine cannot keep up with its packets")
+	p.refuseUntilClear()
+	p.settle()
+	if p.behind {
+		p.lasting.Reset(longestIgnoring)
+	}
 }
 
 // The methods below are called with mu held.
 
-// refuseUntilClear needs no word from the gateway, which hears nothing once its clients have all hung up.
+// refuseUntilClear does not go by the gateway's word alone, since that hears nothing once its clients have all hung up.
 func (p *Port) refuseUntilClear() {
-	p.stay(ignoring, handshakeTime)
 	for range maxRefusals {
 		p.reopened = make(chan struct{})
 		p.stay(refusing, refuseTime)
+		for p.behind && !p.leaving {
+			p.stay(refusing, trialTime)
+		}
 		accepted, ignored := p.accepted.Load(), ignoredConnections(p.Listener)
 		p.become(accepting)
 		close(p.reopened)

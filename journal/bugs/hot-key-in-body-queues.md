@@ -11,10 +11,12 @@ first KiB. One of those gets a line of its own once its queue has been seen to g
 **Wrong guess.** Treating those like the URL's parts refused requests with no overload: a tenth of them, which always wait 2 s for the store, were
 singled out by their bodies. Hence the need for growth.
 
-**What remains.** A key is not found in a binary or streamed body, as gRPC's are, nor past the first 24 fields or headers. The cure for those is for a reply to
-name the key at which it queued, but the gateway would still have to tell it from the next request's bytes.
+**Binary bodies** came later. The body is also read as protobuf, and cut at bytes that are not text. A gRPC or Connect call's first message is taken from what
+the gateway reads ahead anyway. Reading a form as protobuf gave a second trait for one key, with a line of its own that had stale figures, and the queue reached 14 s.
+So traits that one request proves now share a line.
 
-**Cost.** For 10 s after a request has been singled out, each of its route's requests costs up to 48 hashes and an allocation, under the gateway's lock.
+**What remains.** A key is not found in a compressed body, in a plain upload that is streamed, nor past the first 24 fields or headers.
 
-**Tests.** `TestAHotKeyOutsideTheURLIsLimited`, `TestAHotKeyIsFoundInABody` and `TestRequestsThatAlwaysWaitLongAreNotLimitedForTheirBodies`.
-`TestAHotKeyInABinaryBodyIsLimited` is expected to fail.
+**Cost.** For 10 s after a request has been singled out, each of its route's requests costs up to 72 hashes and an allocation. A call that sends no message waits 5 ms.
+
+**Tests.** `TestAHotKeyOutsideTheURLIsLimited`, `TestAHotKeyInABinaryBodyIsLimited`, `TestAHotKeyIsFoundInABody` and `TestRequestsThatAlwaysWaitLongAreNotLimitedForTheirBodies`.

@@ -22,10 +22,14 @@ type meter struct {
 
 func (m *meter) add(now clock.Time) {
 	m.count++
-	if elapsed := now.Sub(m.at); elapsed >= adjustInterval {
-		m.rate = (m.rate*rateSpan.Seconds() + float64(m.count)) / (rateSpan + elapsed).Seconds()
-		m.count, m.at = 0, now
+	if now.Sub(m.at) >= adjustInterval {
+		m.rate, m.count, m.at = m.rateAt(now), 0, now
 	}
+}
+
+// rateAt is the rate, brought up to date.
+func (m *meter) rateAt(now clock.Time) float64 {
+	return m.recent() / (rateSpan + now.Sub(m.at)).Seconds()
 }
 
 // recent is about how many there have been in the last rateSpan.

@@ -19,7 +19,7 @@ type door struct {
 // run lets requests come for d while responses are that late. Their clients leave after patience.
 func (d *door) run(span, late, patience time.Duration) (started, refused, throttled int) {
 	for end := d.now.Add(span); d.now < end; d.now = d.now.Add(10 * time.Millisecond) {
-		if d.gate.NoteBacklog(d.now, Backlog{Late: late, Busy: d.now.Sub(origin)}) {
+		if d.gate.NoteBacklog(d.now, Backlog{Late: late, Busy: d.now.Sub(origin), Saturated: true}) {
 			throttled++
 		}
 		t := new(Ticket)
@@ -54,7 +54,7 @@ func TestAStandingBacklogOfPacketsRefusesAtOnceUntilItClears(t *testing.T) {
 		t.Errorf("the wake of a stall had %d refused", refused)
 	}
 	d.run(time.Second, 0, time.Second)
-	if started, _, throttled := d.run(10*time.Second, 90*time.Millisecond, time.Second); started > 12 || throttled != 1000 {
+	if started, _, throttled := d.run(10*time.Second, 90*time.Millisecond, time.Second); started > 12 || started+throttled != 1000 {
 		t.Errorf("%d started, and connections were throttled at %d readings of 1,000", started, throttled)
 	}
 	if _, refused, throttled := d.run(2*time.Second, 0, time.Second); refused+throttled > 0 || d.gate.Hurried(d.now) {
@@ -65,8 +65,56 @@ func TestAStandingBacklogOfPacketsRefusesAtOnceUntilItClears(t *testing.T) {
 func TestClientsThatWillWaitAreNotHurried(t *testing.T) {
 	d := door{now: origin}
 	d.run(2*time.Second, 90*time.Millisecond, 4*time.Second)
-	if _, refused, throttled := d.run(time.Minute, 90*time.Millisecond, 4*time.Second); refused+throttled > 0 {
-		t.Errorf("%d were refused, and %d throttled", refused, throttled)
+	if _, refused, throttled := d.run(time.Minute, 90*time.Millisecond, 4*time.Second); refused > 0 || throttled != 6000 {
+		t.Errorf("%d were refused, and connections were throttled at %d readings of 6,000", refused, throttled)
+	}
+	if _, refused, throttled := d.run(time.Minute, 0, 4*time.Second); refused+throttled > 0 {
+		t.Errorf("once the machine had caught up, %d were refused, and %d throttled", refused, throttled)
+	}
+}
+
+func TestPatienceIsForgottenWithItsOverload(t *testing.T) {
+	d := door{now: origin}
+	d.run(3*time.Second, 90*time.Millisecond, 4*time.Second)
+	d.run(2*time.Second, 0, 4*time.Second)
+	d.tested = nil
+	if started, _, _ := d.run(time.Second, 90*time.Millisecond, time.Second); started > 12 {
+		t.Errorf("%d started in the next overload, whose clients are others", started)
+	}
+}
+
+// They would wait, but a refusal sends them away, and costs less than their connection.
+func TestRefusingAtOnceGoesOnWhileItLeavesRoomForWork(t *testing.T) {
+	d := door{now: origin}
+	d.run(200*time.Millisecond, 200*time.Millisecond, time.Minute)
+	for i := range 100 {
+		d.run(30*time.Millisecond, 0, time.Minute)
+		if started, _, _ := d.run(70*time.Millisecond, 90*time.Millisecond, time.Minute); started > 0 {
+			t.Fatalf("in round %d, %d started while the machine was behind", i, started)
+		}
+	}
+}
+
+func TestASurgeIsMetAtTheFirstLateness(t *testing.T) {
+	for name, c := range map[string]struct {
+		requests int
+		backlog  Backlog
+		hurried  bool
+	}{
+		"a surge":                  {60, Backlog{Late: 25 * time.Millisecond, Saturated: true}, true},
+		"the wake of a stall":      {10, Backlog{Late: 60 * time.Millisecond, Saturated: true}, false},
+		"a machine that keeps up":  {60, Backlog{Saturated: true}, false},
+		"a machine with idle time": {60, Backlog{Late: 60 * time.Millisecond}, false},
+	} {
+		d := door{now: origin}
+		d.run(10*time.Second, 0, time.Second)
+		for range c.requests {
+			d.limiter.Enter(d.now, new(Ticket), URL{}, &d.gate)
+		}
+		c.backlog.Busy = d.now.Sub(origin)
+		if throttled := d.gate.NoteBacklog(d.now, c.backlog); throttled != c.hurried || d.gate.Hurried(d.now) != c.hurried {
+			t.Errorf("after %s, throttling is %t and hurry is %t", name, throttled, d.gate.Hurried(d.now))
+		}
 	}
 }
 

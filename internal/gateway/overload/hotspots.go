@@ -1,6 +1,7 @@
 package overload
 
 import (
+	"cmp"
 	"iter"
 	"maps"
 	"slices"
@@ -118,9 +119,14 @@ func (h *hotspots) observe(now clock.Time, v visit, timeout time.Duration, commo
 	if v.queued > min(longQueue, timeout/2)+2*h.newest.queued {
 		h.until = max(h.until, now.Add(traitRetention))
 		innocent := slices.Collect(traits(h.newest.url))
+		var shared *line // Traits that are proved by one request name one key.
 		for trait := range traits(v.url) {
-			if !slices.Contains(innocent, trait) {
-				h.accuse(now, trait, v, common)
+			if slices.Contains(innocent, trait) {
+				continue
+			}
+			if s := h.accuse(now, trait, v); s != nil {
+				shared = cmp.Or(shared, s.newLine(now, v, common))
+				s.line = shared
 			}
 		}
 	} else if len(h.suspects) > 0 {
@@ -132,24 +138,30 @@ func (h *hotspots) observe(now clock.Time, v visit, timeout time.Duration, commo
 	}
 }
 
-func (h *hotspots) accuse(now clock.Time, trait uint64, v visit, common *window) {
+// accuse returns the trait's suspect if that has just earned a line.
+func (h *hotspots) accuse(now clock.Time, trait uint64, v visit) *suspect {
 	s := h.suspects[trait]
 	if s == nil || now >= s.forgotten() {
 		h.makeRoom(now)
 		h.suspects[trait] = &suspect{first: now, last: now}
-		return
+		return nil
 	}
 	s.last = now
 	s.again++
 	proven := s.rising(v) || !slices.Contains(v.url.Details, trait)
-	if s.line == nil && proven && now.Sub(s.first) >= probation {
-		// What got through the queue stands in for the usual rate. The last is left out, since it ended the count.
-		rate := float64(s.again-1) / now.Sub(s.first).Seconds()
-		s.line = &line{window: window{
-			since: s.first, until: now.Add(limitHoldTime + 2*v.queued), wanted: 1, ended: tally{start: now},
-			queued: v.queued, rate: rate, floor: rate, work: common.work, usual: common.usual,
-		}}
+	if s.line != nil || !proven || now.Sub(s.first) < probation {
+		return nil
 	}
+	return s
+}
+
+func (s *suspect) newLine(now clock.Time, v visit, common *window) *line {
+	// What got through the queue stands in for the usual rate. The last is left out, since it ended the count.
+	rate := float64(s.again-1) / now.Sub(s.first).Seconds()
+	return &line{window: window{
+		since: s.first, until: now.Add(limitHoldTime + 2*v.queued), wanted: 1, ended: tally{start: now},
+		queued: v.queued, rate: rate, floor: rate, work: common.work, usual: common.usual,
+	}}
 }
 
 // makeRoom drops the traits that were seen once, such as IDs, and if that is not enough, others.

@@ -165,11 +165,11 @@ func (l *line) observe(now clock.Time, t *Ticket, queued, timeout time.Duration)
 	s := sample{ahead: t.ahead, rate: t.rate, queued: queued, work: max(now.Sub(t.started)-queued, 0)}
 	// A request that was stuck while others got through says nothing about the rate that can be kept up.
 	stuck := !l.flight.counts(t) && now.Sub(l.repliedAt) < longWait
-	s.unbearable = !stuck && queued-l.window.usual > unbearable(l.gate.bearable(now))
+	s.unbearable = !stuck && !l.gate.tight && queued-l.window.usual > unbearable(l.gate.bearable(now))
 	if queued > longQueue && !l.limited(now) {
 		l.window.noteStall(now, queued, l.inFlight(now))
 	}
-	if l.window.add(now, s, min(shortQueue-demandShareTime, timeout/4), leeway) {
+	if l.window.add(now, s, min(l.gate.aim(), timeout/4), leeway) {
 		l.window.adjust(now, l.state(now))
 	}
 }
@@ -181,6 +181,7 @@ func (l *line) leave(now clock.Time, t *Ticket) {
 		l.flight.end(t)
 		l.gate.inFlight--
 		l.gate.ended++
+		l.gate.served.add(now)
 		// A limit under one is kept by resting between requests. Hundreds of gateways
 		// with one request each can be too many for the owner of a key.
 		if limit := l.limit(now); limit < 1 && l.flight.counts(t) {
@@ -194,7 +195,7 @@ func (l *line) leave(now clock.Time, t *Ticket) {
 }
 
 func (l *line) state(now clock.Time) lineState {
-	return lineState{l.limited(now), l.shedding, l.waiting.len() > 0 || l.gate.Hurried(now), l.gate.bearable(now)}
+	return lineState{l.limited(now), l.shedding, l.waiting.len() > 0 || l.gate.Hurried(now), l.gate.bearable(now), l.gate.tight}
 }
 
 // limited is true of a shedding line even without news, since lifting the limit would let the whole line in.

@@ -24,11 +24,13 @@ type waiters struct {
 func (w *waiters) len() int { return w.all.Len() }
 
 func (w *waiters) add(t *Ticket) {
+	t.line.gate.waiting++
 	t.waiter.place, t.waiter.retryPlace = w.all.PushBack(t), w.byRetries[t.waiter.retries].PushBack(t)
 }
 
 // remove ends a request's wait.
 func (w *waiters) remove(t *Ticket) *waiter {
+	t.line.gate.waiting--
 	was := t.waiter
 	w.all.Remove(was.place)
 	w.byRetries[was.retries].Remove(was.retryPlace)

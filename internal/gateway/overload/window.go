@@ -68,6 +68,7 @@ type lineState struct {
 	limited, shedding, anyWaiting bool
 	// bearable is longQueue, or less if clients would not wait for that.
 	bearable time.Duration
+	tight    bool // as in Gate
 }
 
 // sample is what one request met.
@@ -107,6 +108,9 @@ func byChance(mean float64) float64 { return 2 * math.Sqrt(mean) }
 // limit is above 0. It is the line's fair part of a short queue, or what keeps up the floor if that is more.
 func (w *window) limit(now clock.Time, line lineState) float64 {
 	demand, queue := w.demand.rate, w.queued-w.usual
+	if line.tight {
+		return w.wanted + demand*tightShareTime.Seconds() + min(byChance(demand*w.work.Seconds()), 1)
+	}
 	fair := w.wanted + demand*demandShareTime.Seconds() + min(byChance(demand*w.work.Seconds()), noiseCount)
 	// A slow route would take long to regrow, so good news makes room for all its demand at once.
 	// A long usual delay gets no such room: a line that began in an overload takes that for usual.
