@@ -20,7 +20,7 @@ func unit(name string) string {
 func TestUnitsAreValid(t *testing.T) {
 	t.Parallel()
 	dir, args := t.TempDir(), []string{"verify", "--man=no", "--recursive-errors=no"}
-	for _, name := range []string{"placewell-manager", "placewell-store", "placewell-node"} {
+	for _, name := range []string{"placewell-manager", "placewell-store", "placewell-node", "placewell-haproxy"} {
 		path := filepath.Join(dir, name+".service")
 		must.Pass(t, os.WriteFile(path, []byte(strings.ReplaceAll(unit(name), installed, placewell)), 0o644))
 		args = append(args, path)

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"bytes"
 	"fmt"
 	"io"
 	"net"
@@ -30,7 +29,7 @@ var proxies = map[string]proxy{"nginx": startNginx, "haproxy": startHAProxy}
 // configure copies a file from deploy/ with its example addresses replaced.
 func configure(t *testing.T, name string, gateways []string) (path, address string) {
 	path, address = filepath.Join(t.TempDir(), name), ownBlock()+"100"+gatewayPort
-	text := strings.NewReplacer("10.0.0.100:80", address, "agent-port 8080", "agent-port "+gatewayPort[1:], "10.0.1.1:8080", hostOf(gateways[0]),
+	text := strings.NewReplacer("10.0.0.100:80", address, "10.0.1.1:8080", hostOf(gateways[0]),
 		"10.0.1.2:8080", hostOf(gateways[1]), "10.0.1.3:8080", hostOf(gateways[2]),
 	).Replace(string(must.Get(os.ReadFile("../deploy/" + name))))
 	if strings.Contains(text, " 10.0.") {
@@ -97,6 +96,19 @@ func TestRestartEveryNodeBehindProxies(t *testing.T) {
 	}
 }
 
+// withRouteByHand returns HAProxy's file with a backend that asks the gateways about one route, as v0.6.0 shipped it.
+func withRouteByHand(path string) string {
+	head, servers, _ := strings.Cut(string(must.Get(os.ReadFile(path))), "backend placewell from gateways\n")
+	return head + fmt.Sprintf(`use_backend greet if { method GET } { path /greet } { nbsrv(greet) gt 1 }
+backend placewell from gateways
+%s
+backend greet from gateways
+    option httpchk GET /.placewell/health?method=GET&path=/greet
+    default-server weight 100 agent-check agent-port %s agent-inter 1s
+    default-server agent-send "GET /.placewell/health?weight&method=GET&path=/greet HTTP/1.0\r\n\r\n"
+%[1]s`, servers, gatewayPort[1:])
+}
+
 func TestHAProxyLearnsWhichGatewaysRunARoute(t *testing.T) {
 	t.Parallel()
 	needProgram(t, "haproxy")
@@ -115,7 +127,7 @@ func TestHAProxyLearnsWhichGatewaysRunARoute(t *testing.T) {
 		counters = append(counters, counter.URL)
 	}
 	path, address := configure(t, "haproxy.cfg", counters)
-	must.Pass(t, os.WriteFile(path, bytes.ReplaceAll(must.Get(os.ReadFile(path)), []byte("#> "), nil), 0o600))
+	must.Pass(t, os.WriteFile(path, []byte(withRouteByHand(path)), 0o600))
 	url := runHAProxy(t, path, address)
 	await := func(what string, want [3]bool) {
 		must.Eventually(t, what, func() bool {
@@ -137,7 +149,7 @@ func TestHAProxyFollowsTheGatewaysWeights(t *testing.T) {
 	c := start(t, local.Options{Machines: 3})
 	path, address := configure(t, "haproxy.cfg", c.Gateways())
 	admin := strings.TrimSuffix(address, gatewayPort) + ":7499"
-	text := strings.NewReplacer("#> ", "", "global\n", "global\n    stats socket "+admin+" level admin\n").Replace(string(must.Get(os.ReadFile(path))))
+	text := strings.Replace(withRouteByHand(path), "global\n", "global\n    stats socket "+admin+" level admin\n", 1)
 	must.Pass(t, os.WriteFile(path, []byte(text), 0o600))
 	url := runHAProxy(t, path, address)
 	command := func(line string) string {

@@ -54,7 +54,7 @@ func rootCommand() *cobra.Command {
 	group("Release", deployCommand(), rollbackCommand(), abortCommand(), historyCommand())
 	group("Look", statusCommand(), dashboardCommand(), explainCommand(), logsCommand(),
 		whyCommand(), latencyCommand(), lookupCommand(), tablesCommand(), recordCommand(), exportCommand(), profileCommand(), auditCommand())
-	group("Steer placement", freezeCommand(), drainCommand(), apartCommand(), trafficCommand())
+	group("Steer placement", freezeCommand(), drainCommand(), apartCommand(), trafficCommand(), haproxyCommand())
 	group("Maintain", awaitCommand(), shardCommand(), replaceCommand(), removeCommand(),
 		recoverCommand(), backupCommand(), restoreCommand(), credentialCommand(), revokeCommand())
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {

@@ -98,6 +98,7 @@ func conductCommand() *cobra.Command {
 	f.StringVar(&c.Credential, "credential", "", "the operator's credential `file`")
 	f.StringVar(&listen, "listen", "", "the `address` at which client hosts join; it has no authentication")
 	f.IntVar(&c.Hosts, "hosts", 1, "client hosts to wait for")
+	f.StringSliceVar(&c.Via, "via", nil, "the `URLs` of load balancers, to send the traffic to in place of the gateways")
 	f.IntVar(&c.Hoppers, "hoppers", 1, "extra clients on each host that go from gateway to gateway")
 	f.BoolVar(&c.Probe, "probe", false, "race and replay a sample of keys")
 	f.Int64Var(&c.KeyBase, "key-base", 0, "added to every key, for another run on the same store")

@@ -45,6 +45,7 @@ func (m *manager) commands(deploy func(*leaderState, context.Context, admin.Depl
 	command(m, mux, admin.OpDashboard, (*leaderState).dashboard)
 	command(m, mux, admin.OpTables, (*leaderState).tables)
 	command(m, mux, admin.OpExplain, (*leaderState).explain)
+	command(m, mux, admin.OpGateways, (*leaderState).listGateways)
 	command(m, mux, admin.OpTraffic, (*leaderState).exportTraffic)
 	command(m, mux, admin.OpExpectTraffic, (*leaderState).expectTraffic)
 	command(m, mux, admin.OpHistory, func(r *leaderState, _ context.Context, _ struct{}) ([]admin.Rollout, error) {

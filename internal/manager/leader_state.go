@@ -59,6 +59,7 @@ type leaderState struct {
 	traffic   traffic.Meter
 	judging   judging
 	controls  atomic.Pointer[admin.Controls]
+	gateways  atomic.Pointer[admin.Gateways]
 	stores    *stores
 	notices   notice.Board
 	// raised says that the log is in this release's format.

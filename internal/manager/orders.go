@@ -115,6 +115,7 @@ func (d *dispatcher) prepare(state *rollout.State, placers []*placer, snapshot f
 		v.common.Urgent = staged.Stage == control.Starting && state.IsUrgent()
 		if staged.Version == state.Serving.Version {
 			d.balance(v.plan, snapshot)
+			d.publishGateways(&release.Program, v.plan, snapshot.Nodes)
 		}
 		d.replaceSick(v, snapshot.Nodes)
 		v.directory.Update(v.plan, staged.Stage, reachable(release, snapshot.Nodes))

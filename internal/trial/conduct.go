@@ -64,6 +64,8 @@ type Conductor struct {
 	// Listener takes the client hosts, of which there are Hosts.
 	Listener net.Listener
 	Hosts    int
+	// Via holds the URLs of load balancers, if the traffic goes through any.
+	Via []string
 	// Hoppers is the number on each client host.
 	Hoppers int
 	Probe   bool
@@ -103,7 +105,11 @@ func (c *Conductor) Run(ctx context.Context) (*report.Report, error) {
 	t := &s.timeline
 	t.Origin = time.Now().Add(leadTime)
 	s.client.Origin = t.Origin
-	meeting.Begin(plan{c.Settings, s.traffic, s.client.Gateways()}, t.Origin)
+	urls := c.Via
+	if len(urls) == 0 {
+		urls = s.client.Gateways()
+	}
+	meeting.Begin(plan{c.Settings, s.traffic, urls}, t.Origin)
 	s.say("Sending %.0f requests/s at load 1, for %.0fs from Unix time %.3f",
 		c.Rate, w.Duration().Seconds(), float64(t.Origin.UnixMilli())/1000)
 	s.startClock(t.Origin)

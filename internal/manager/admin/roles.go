@@ -10,7 +10,7 @@ import (
 
 // viewerOps are open to every operator. None changes the cluster, or returns settings or records.
 var viewerOps = []uint16{
-	uint16(OpLeader), uint16(OpStatus), uint16(OpHistory), uint16(OpAwait), uint16(OpExplain),
+	uint16(OpLeader), uint16(OpStatus), uint16(OpHistory), uint16(OpAwait), uint16(OpExplain), uint16(OpGateways),
 	uint16(OpStores), uint16(OpTables), uint16(OpCheckStore), uint16(OpDashboard), uint16(OpTraffic), uint16(OpManagers),
 }
 

@@ -1,0 +1,65 @@
+package e2e
+
+import (
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/trial/local"
+)
+
+var greetingsDone = regexp.MustCompile(`(?m)^placewell_requests_total\{.*/greet.*`)
+
+// The clients never retry.
+func TestHAProxyIsKeptToThePlan(t *testing.T) {
+	t.Parallel()
+	program := needProgram(t, "haproxy")
+	c := start(t, local.Options{Machines: 3})
+	path, address := configure(t, "haproxy.cfg", slices.Repeat(c.Gateways()[:1], 3))
+	socket := filepath.Join(must.Get(os.MkdirTemp("", "ha")), "master") // a socket's path must be short
+	t.Cleanup(func() { os.RemoveAll(filepath.Dir(socket)) })
+	master := exec.Command(program, "-W", "-db", "-n", "200", "-S", socket, "-f", path)
+	background(t, master)
+	t.Cleanup(func() { _ = syscall.Kill(-master.Process.Pid, syscall.SIGKILL) }) // its workers too
+	must.Eventually(t, "HAProxy listens", func() bool { return listening(address) })
+	viewer, url := operator{t, t.TempDir(), filepath.Join(c.Dir, "viewer.json")}, "http://"+address
+	contains(t, viewer.fails("haproxy", must.Get(filepath.Abs("../deploy/nginx.conf"))), "start from deploy/haproxy.cfg")
+	finish := load(t, &http.Client{Transport: new(http.Transport)}, always(url))
+	background(t, viewer.command(t.Context(), "haproxy", path, "--socket", socket))
+
+	machines := slices.Clone(c.Machines)
+	counts := func() (each []string) {
+		for _, m := range machines {
+			each = append(each, strings.Join(greetingsDone.FindAllString(send(fresh, http.MethodGet, "http://"+m.Metrics+"/metrics").body, -1), ""))
+		}
+		return each
+	}
+	await := func(what string, want ...bool) {
+		must.Eventually(t, what, func() bool {
+			before, got := counts(), []bool{}
+			for range 24 {
+				expect(t, url+"/greet", "one")
+			}
+			for i, after := range counts() {
+				got = append(got, after != before[i])
+			}
+			return slices.Equal(got, want)
+		})
+	}
+	await("the route goes to every machine", true, true, true)
+	machines = append(machines, c.addNode("late", "late"))
+	await("a new machine gets the route", true, true, true, true)
+	c.ok("drain", machines[2].Name)
+	await("the route goes only to the machines that run it", true, true, false, true)
+	c.ok("drain", machines[1].Name)
+	c.ok("drain", "late")
+	await("the route goes to every gateway, since only one machine runs it", true, true, true, true)
+	finish()
+}

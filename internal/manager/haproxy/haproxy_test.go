@@ -1,0 +1,175 @@
+package haproxy
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/manager/admin"
+)
+
+// running is a real HAProxy with the shipped file.
+type running struct {
+	Proxy
+	t      *testing.T
+	client *http.Client
+}
+
+func start(t *testing.T) running {
+	program, err := exec.LookPath("haproxy")
+	if err != nil {
+		program, err = exec.LookPath("/usr/sbin/haproxy")
+	}
+	if err != nil && os.Getenv("CI") != "true" {
+		t.Skip("haproxy is not installed")
+	}
+	dir := must.Have(os.MkdirTemp("", "ha"))(t) // a socket's path must be short
+	front := filepath.Join(dir, "front")
+	dial := func(context.Context, string, string) (net.Conn, error) { return net.Dial("unix", front) }
+	r := running{Proxy{filepath.Join(dir, "haproxy.cfg"), filepath.Join(dir, "master")}, t, &http.Client{Transport: &http.Transport{DialContext: dial}}}
+	text, _, _ := strings.Cut(string(must.Get(os.ReadFile("../../../deploy/haproxy.cfg"))), "    server gateway1")
+	must.Pass(t, os.WriteFile(r.File, []byte(strings.Replace(text, "10.0.0.100:80", front, 1)), 0o600))
+	cmd := exec.Command(program, "-W", "-db", "-n", "200", "-S", r.Socket, "-f", r.File)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	must.Pass(t, cmd.Start())
+	t.Cleanup(func() {
+		_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) // fails only if it has exited
+		_ = cmd.Wait()                                      // reports only the signal
+		os.RemoveAll(dir)
+	})
+	must.Eventually(t, "HAProxy serves", func() bool {
+		_, err := r.weights(t.Context())
+		return err == nil
+	})
+	return r
+}
+
+func (r running) send(method, url string) (*http.Response, string) {
+	response := must.Have(r.client.Do(must.Get(http.NewRequestWithContext(r.t.Context(), method, url, nil))))(r.t)
+	defer response.Body.Close()
+	return response, string(must.Have(io.ReadAll(response.Body))(r.t))
+}
+
+// twoEach returns a plan in which each route has two gateways of its own, which answer with serve.
+func twoEach(t *testing.T, routes []string, serve func(route int, w http.ResponseWriter)) *admin.Gateways {
+	plan := &admin.Gateways{Routes: routes}
+	for i := range 2 * len(routes) {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path != "/.placewell/health" {
+				serve(i/2, w)
+			}
+		}))
+		t.Cleanup(server.Close)
+		g := admin.Gateway{Machine: fmt.Sprint("rack #1\nmachine ", i), URL: server.URL, Weights: make([]float32, len(routes))}
+		g.Weights[i/2] = 1
+		plan.List = append(plan.List, g)
+	}
+	return plan
+}
+
+func sayRoute(route int, w http.ResponseWriter) { w.Header().Set("Route", strconv.Itoa(route)) }
+
+func TestHAProxyMatchesRoutesAsTheGatewayDoes(t *testing.T) {
+	t.Parallel()
+	routes := []string{
+		"/", "GET /{$}", "/orders/", "GET /orders/{id}", "/orders/{id}", "GET /orders/new", "POST /orders/{id}/lines/{rest...}",
+		"shop.example/", "PUT /v1.0/a+b",
+	}
+	r, mux := start(t), http.NewServeMux()
+	must.Have(r.Update(t.Context(), twoEach(t, routes, sayRoute)))(t)
+	for route, pattern := range routes {
+		mux.HandleFunc(pattern, func(w http.ResponseWriter, _ *http.Request) { sayRoute(route, w) })
+	}
+	for path := range strings.FieldsSeq("/ /x /orders/ /orders/7 /orders/new /orders/7/ /orders/7/lines/ /orders/7/lines/1/2 /v1.0/a+b /v1x0/aab") {
+		for _, method := range []string{http.MethodGet, http.MethodHead, http.MethodPost, http.MethodPut} {
+			for _, site := range []string{"http://other", "http://shop.example:81"} {
+				want := httptest.NewRecorder()
+				mux.ServeHTTP(want, httptest.NewRequest(method, site+path, nil))
+				if got, _ := r.send(method, site+path); got.Header.Get("Route") != want.Header().Get("Route") { //nolint:bodyclose // send has
+					t.Errorf("%s %s%s went to route %s, and not %s", method, site, path, got.Header.Get("Route"), want.Header().Get("Route"))
+				}
+			}
+		}
+	}
+}
+
+func TestOnlyOtherMachinesOrRoutesReload(t *testing.T) {
+	t.Parallel()
+	r, plan := start(t), twoEach(t, []string{"/a", "/b", "/it's \"odd\""}, sayRoute)
+	update := func(what string, reloads bool, route string) {
+		t.Helper()
+		if change := must.Have(r.Update(t.Context(), plan))(t); (change != "") != reloads {
+			t.Errorf("after %s, the change was %q", what, change)
+		}
+		must.Eventually(t, "the route follows "+what, func() bool {
+			response, _ := r.send(http.MethodGet, "http://x/a") //nolint:bodyclose // send has
+			return response.Header.Get("Route") == route
+		})
+	}
+	plan.List = append(plan.List, admin.Gateway{Machine: "odd", URL: "http://a:1\nglobal", Weights: make([]float32, 3)})
+	update("the first plan", true, "0")
+	for i := range plan.List {
+		w := plan.List[i].Weights
+		w[0], w[1] = w[1], w[0]
+	}
+	update("new weights", false, "1")
+	plan.List = plan.List[1:]
+	update("a machine's removal", true, "1")
+	plan.Routes = plan.Routes[:1]
+	update("a route's removal", true, "1")
+	update("no change", false, "1")
+}
+
+func TestAFileThatHAProxyRefusesIsTakenBack(t *testing.T) {
+	t.Parallel()
+	r, plan := start(t), twoEach(t, []string{"/a"}, sayRoute)
+	must.Have(r.Update(t.Context(), plan))(t)
+	before := string(must.Get(os.ReadFile(r.File)))
+	plan.List[0].URL = strings.Replace(plan.List[0].URL, "http", "https", 1) // the file names no authority to verify it by
+	if _, err := r.Update(t.Context(), plan); err == nil || string(must.Get(os.ReadFile(r.File))) != before {
+		t.Errorf("the file has changed, or there is no error: %v", err)
+	}
+	if response, _ := r.send(http.MethodGet, "http://x/a"); response.StatusCode != http.StatusOK { //nolint:bodyclose // send has
+		t.Errorf("HAProxy answers %s", response.Status)
+	}
+}
+
+func TestOnlySaturatedGatewaysAreSparedTheirExcess(t *testing.T) {
+	t.Parallel()
+	const requests = 500
+	var reached [3]atomic.Int32
+	r, routes := start(t), []string{"/saturated", "/refusing", "/well"}
+	must.Have(r.Update(t.Context(), twoEach(t, routes, func(route int, w http.ResponseWriter) {
+		reached[route].Add(1)
+		w.Header().Set("Placewell-Outcome", "refused")
+		if route == 0 {
+			w.Header().Set("Placewell-Saturated", "true")
+		}
+		if route < 2 {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+	})))(t)
+	must.Eventually(t, "most requests for saturated gateways end at HAProxy", func() bool {
+		for range requests {
+			for route, path := range routes {
+				response, text := r.send(http.MethodGet, "http://x"+path) //nolint:bodyclose // send has
+				if response.Header.Get("Placewell-Outcome") != "refused" || route > 0 && text != "" {
+					t.Fatalf("%s got %s: %s", path, response.Status, text)
+				}
+			}
+		}
+		return reached[0].Swap(0) < requests/2
+	})
+}
