@@ -2,12 +2,12 @@ package gateway
 
 import (
 	"bytes"
+	"encoding/binary"
 	"strings"
 	"time"
 	"unicode/utf8"
 
 	"github.com/cespare/xxhash/v2"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/placewell/placewell/internal/transport/header"
 )
@@ -53,17 +53,35 @@ func detailsOf(fields header.List, body []byte) []uint64 {
 // appendProtobufFields hashes the fields of a message, and of those nested in it, for as far as it parses.
 func appendProtobufFields(details []uint64, message []byte) []uint64 {
 	for len(details) < maxDetails {
-		_, kind, size := protowire.ConsumeField(message)
-		if size < 0 {
+		size, nested := protobufField(message)
+		if size == 0 {
 			break
 		}
-		details = append(details, xxhash.Sum64(message[:size]))
-		if kind == protowire.BytesType {
-			_, _, tagSize := protowire.ConsumeTag(message)
-			nested, _ := protowire.ConsumeBytes(message[tagSize:])
-			details = appendProtobufFields(details, nested)
-		}
+		details = appendProtobufFields(append(details, xxhash.Sum64(message[:size])), nested)
 		message = message[size:]
 	}
 	return details
+}
+
+// protobufField returns the size of a message's first field, or 0 if it has no whole one, and the contents that may be
+// a message too. The protobuf library is not used, since every user's program would then depend on it.
+func protobufField(message []byte) (size int, nested []byte) {
+	const varint, fixed64, delimited, fixed32 = 0, 1, 2, 5
+	tag, tagSize := binary.Uvarint(message)
+	if tagSize <= 0 {
+		return 0, nil
+	}
+	rest := message[tagSize:]
+	number, numberSize := binary.Uvarint(rest)
+	switch kind := tag & 7; {
+	case kind == varint && numberSize > 0:
+		return tagSize + numberSize, nil
+	case kind == fixed64 && len(rest) >= 8:
+		return tagSize + 8, nil
+	case kind == fixed32 && len(rest) >= 4:
+		return tagSize + 4, nil
+	case kind == delimited && numberSize > 0 && number <= uint64(len(rest)-numberSize):
+		return tagSize + numberSize + int(number), rest[numberSize:][:number]
+	}
+	return 0, nil
 }

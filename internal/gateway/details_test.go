@@ -99,3 +99,12 @@ func TestAHotKeyInABinaryBodyIsLimited(t *testing.T) {
 		}
 	}
 }
+
+func FuzzDetails(f *testing.F) {
+	f.Add([]byte("\x0a\x0e\x2d0001\x31hot     \x08\x96\x01\x12\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01"))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if details := detailsOf(nil, body); len(details) > 2*maxDetails {
+			t.Errorf("there are %d details", len(details))
+		}
+	})
+}
