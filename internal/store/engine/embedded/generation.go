@@ -97,7 +97,7 @@ func (g *generation) add(rows, newRows []byte, dropped keyRange) error {
 
 // row returns a version. Its value is nil if it deletes.
 func (g *rowLog) row(number int32) (key, value []byte) {
-	v := g.versions[number]
+	v := &g.versions[number] // A copy would read the field that undo writes.
 	in := field.Read(g.commands[v.command][v.offset:])
 	return in.Bytes(), in.Bytes()
 }
