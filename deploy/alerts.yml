@@ -37,6 +37,11 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "The replica {{ $labels.member }} is not healthy, and no spare has taken its seat."}
+      - alert: PlacewellCannotLoseAZone
+        expr: placewell_survives_zone_loss == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "The fleet would not survive a zone's loss at this load. `placewell status` says what it needs."}
       - alert: PlacewellServerDown
         expr: up{job="placewell"} == 0 or placewell_replica_healthy == 0 or placewell_manager_connected == 0
         for: 15m

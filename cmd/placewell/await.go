@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,21 +15,24 @@ import (
 
 func awaitCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "await (MACHINE | ADDRESS)",
+		Use:   "await (MACHINE | ADDRESS)...",
 		Short: "Wait until a restarted machine, manager or store server is back at work",
 		Long: `Wait until a restarted machine, manager or store server is back at work.
 
 Run it between one restart and the next. A manager or store server is at work
 once it is healthy: it keeps up with its leader, its disk works, and its group
 commits. Until then, restarting another could stop the group.`,
-		Args: cobra.ExactArgs(1),
+		Args: cobra.MinimumNArgs(1),
 	}
 	timeout := cmd.Flags().Duration("timeout", 10*time.Minute, "how long to wait before exiting with status 1")
 	return operate(cmd, func(ctx context.Context, o operator) error {
 		for giveUp, shown := time.Now().Add(*timeout), ""; ctx.Err() == nil; time.Sleep(250 * time.Millisecond) {
-			err := o.atWork(ctx, o.args[0])
+			s, err := o.clusterStatus(ctx)
+			for i := 0; err == nil && i < len(o.args); i++ {
+				err = o.atWork(ctx, s, o.args[i])
+			}
 			if err == nil || time.Now().After(giveUp) {
-				return o.report(err, o.args[0]+" is at work")
+				return o.report(err, strings.Join(o.args, " is at work\n")+" is at work")
 			}
 			if err.Error() != shown {
 				shown = err.Error()
@@ -40,11 +44,7 @@ commits. Until then, restarting another could stop the group.`,
 }
 
 // atWork returns nil, or what the named member is still waiting for.
-func (o operator) atWork(ctx context.Context, name string) error {
-	s, err := o.clusterStatus(ctx)
-	if err != nil {
-		return err
-	}
+func (o operator) atWork(ctx context.Context, s clusterStatus, name string) error {
 	if i := slices.IndexFunc(s.Machines, func(m admin.Machine) bool { return m.Name == name }); i >= 0 {
 		switch state := s.Machines[i].State; {
 		case state != admin.MachineUp && (state != admin.MachineDrained || !slices.Contains(s.Controls.Drained, name)):
@@ -62,7 +62,7 @@ func (o operator) atWork(ctx context.Context, name string) error {
 		itself := admin.Client{Dialer: o.Dialer, Managers: []string{name}}
 		replicas = append(itself.Replicas(ctx), s.Managers...)
 	}
-	err = fmt.Errorf("no machine, manager or store server is called %s", name)
+	err := fmt.Errorf("no machine, manager or store server is called %s", name)
 	for _, r := range replicas {
 		if r.Address != name {
 			continue

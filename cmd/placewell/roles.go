@@ -10,7 +10,7 @@ import (
 )
 
 // viewerCommands neither change the cluster nor read its data.
-var viewerCommands = []string{"status", "dashboard", "history", "explain", "latency", "await", "traffic", "haproxy", "tables", "shard locate"}
+var viewerCommands = []string{"status", "dashboard", "history", "explain", "latency", "await", "restartable", "traffic", "haproxy", "tables", "shard locate"}
 
 // furtherCommands are those that a role has beyond a viewer's.
 var furtherCommands = map[pki.Role][]string{

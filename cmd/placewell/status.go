@@ -65,6 +65,7 @@ func showSummary(out io.Writer, s clusterStatus) {
 	}
 	fmt.Fprintln(out, "machines ", counts(states))
 	fmt.Fprintln(out, "members  ", printable(counts(s.releases())))
+	showZones(out, s.Status)
 	showControls(out, s.Controls)
 	if s.Pending != "" {
 		fmt.Fprintln(out, "moving   ", printable(s.Pending))

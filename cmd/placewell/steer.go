@@ -36,7 +36,10 @@ func showControls(out io.Writer, c admin.Controls) bool {
 	if len(c.Drained) > 0 {
 		fmt.Fprintln(out, "drained:", printable(strings.Join(c.Drained, " ")))
 	}
-	return c.Frozen || len(c.Apart)+len(c.Drained) > 0
+	if len(c.DrainedZones) > 0 {
+		fmt.Fprintln(out, "drained zones:", printable(strings.Join(c.DrainedZones, " ")))
+	}
+	return c.Frozen || len(c.Apart)+len(c.Drained)+len(c.DrainedZones) > 0
 }
 
 func freezeCommand() *cobra.Command {
@@ -53,11 +56,20 @@ func apartCommand() *cobra.Command {
 
 func drainCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "drain MACHINE",
-		Short: "Move every module off a machine, and wait until it is empty",
-		Args:  cobra.ExactArgs(1),
+		Use:   "drain (MACHINE | --zone ZONE)",
+		Short: "Move every module off a machine, or all work out of a zone, and wait until it is empty",
+	}
+	zone := cmd.Flags().String("zone", "", "drain this zone's machines and gateways, and move the leads of the shards and managers out of it")
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		if *zone != "" {
+			return cobra.ExactArgs(0)(cmd, args)
+		}
+		return cobra.ExactArgs(1)(cmd, args)
 	}
 	return steer(cmd, func(ctx context.Context, o operator, on bool) (admin.Controls, error) {
+		if *zone != "" {
+			return o.drainZone(ctx, *zone, on)
+		}
 		machine := o.args[0]
 		if !on {
 			return o.Drain(ctx, machine, false)
@@ -69,7 +81,7 @@ func drainCommand() *cobra.Command {
 		if err != nil {
 			return controls, err
 		}
-		return controls, o.awaitDrained(ctx, machine)
+		return controls, o.awaitDrained(ctx, func(s admin.Status) (bool, error) { return isDrained(s, machine) })
 	})
 }
 
@@ -97,13 +109,13 @@ func isDrained(status admin.Status, machine string) (bool, error) {
 	return false, nil
 }
 
-func (o operator) awaitDrained(ctx context.Context, machine string) error {
+func (o operator) awaitDrained(ctx context.Context, isDrained func(admin.Status) (bool, error)) error {
 	for shown := ""; ; time.Sleep(250 * time.Millisecond) {
 		status, err := o.Status(ctx)
 		if err != nil {
 			return err
 		}
-		if drained, err := isDrained(status, machine); drained || err != nil {
+		if drained, err := isDrained(status); drained || err != nil {
 			return err
 		}
 		if waiting := strings.TrimSpace(status.Pending + " " + status.Problem); waiting != shown && waiting != "" {

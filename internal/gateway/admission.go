@@ -59,6 +59,9 @@ func (g *Gateway) pin(ctx context.Context) (*version, clock.Time) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	arrived := g.config.Now()
+	if g.isolated.Load() {
+		return nil, arrived
+	}
 	for now := arrived; ; now = g.config.Now() {
 		number, until, ok := g.rights.Admit(now)
 		if newest := g.versions[g.rights.Newer.Version]; newest != nil && number == newest.number && now > arrived {

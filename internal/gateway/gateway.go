@@ -87,6 +87,8 @@ type Gateway struct {
 	openEnded     atomic.Int64 // event streams and upgrades among the requests
 	leaving       atomic.Bool
 	cutOff        atomic.Bool
+	isolated      atomic.Bool
+	evacuated     atomic.Bool
 	lastLog       atomic.Int64
 	egress        egress
 	origins       originGrants

@@ -15,6 +15,12 @@ const HealthPath = "/.placewell/health"
 
 var healthy = notice{outcome: done, status: http.StatusOK, text: "ok"}
 
+// SetEvacuated says whether load balancers should use other zones. The health check then fails, but requests are served.
+func (g *Gateway) SetEvacuated(evacuated bool) { g.evacuated.Store(evacuated) }
+
+// SetIsolated says whether the machine's zone is cut off. The gateway then admits no request, as if it had no lease.
+func (g *Gateway) SetIsolated(isolated bool) { g.isolated.Store(isolated) }
+
 func (g *Gateway) health(w http.ResponseWriter, r *http.Request) {
 	g.mu.Lock()
 	number, _, ok := g.rights.Admit(g.config.Now())
@@ -25,7 +31,9 @@ func (g *Gateway) health(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case g.leaving.Load():
 		answer = refusal("this machine is shutting down")
-	case g.cutOff.Load():
+	case g.evacuated.Load():
+		answer = refusal("work is withheld from this zone; see `placewell status`")
+	case g.cutOff.Load(), g.isolated.Load():
 		answer = refusal("this machine cannot call the others")
 	case !ok || number != 0 && v == nil:
 		answer = errNoRight

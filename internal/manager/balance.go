@@ -17,9 +17,14 @@ func (d *dispatcher) balance(plan control.Plan, snapshot fleet.Snapshot) {
 	}
 	d.balanced = time.Now()
 	groups := make([][]route.Usage, len(plan.Routes.Shapes))
+	withheld := d.evacuation.Load().Withheld
 	for _, n := range snapshot.Nodes {
+		if withheld[n.Machine.Zone] > 0 {
+			continue // It is idle on purpose.
+		}
 		if slots := plan.Slots[n.Machine.Name]; n.Up && n.CPU > 0 && len(slots) > 0 && slots[0].Shape != control.NoShape {
-			groups[slots[0].Shape] = append(groups[slots[0].Shape], route.Usage{Machine: n.Machine.Name, CPU: min(n.CPU, 1), Loss: n.Loss})
+			usage := route.Usage{Machine: n.Machine.Name, Zone: n.Machine.Zone, CPU: min(n.CPU, 1), Loss: n.Loss}
+			groups[slots[0].Shape] = append(groups[slots[0].Shape], usage)
 		}
 	}
 	conditions := map[notice.Subject]string{}

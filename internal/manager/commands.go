@@ -118,6 +118,8 @@ func (r *leaderState) control(ctx context.Context, change admin.Control) (admin.
 	case change.Drain != "":
 		next.Drained = toggle(next.Drained, change.Drain, !change.Undo)
 		slices.Sort(next.Drained)
+	case change.DrainZone != "":
+		next.DrainedZones = toggle(next.DrainedZones, change.DrainZone, !change.Undo)
 	default:
 		slices.Sort(change.Apart[:])
 		next.Apart = toggle(next.Apart, change.Apart, !change.Undo)
@@ -144,6 +146,8 @@ func (r *leaderState) checkControl(change admin.Control) error {
 			}
 		}
 		return fmt.Errorf("no machine is named %q", change.Drain)
+	case change.DrainZone != "":
+		return r.checkZoneDrain(change.DrainZone)
 	case change.Apart[0] == change.Apart[1]:
 		return errors.New("name two different modules")
 	}

@@ -84,6 +84,7 @@ func (h *healer) step() {
 	plan := h.decider.Step(clock.Now(), view)
 	h.round.Store(&healingRound{last.number + 1, view, plan.Vacate, healingNotices(view, plan.Down, last.notices)})
 	h.remember(view)
+	h.leaveDrainedZone(view)
 	for _, move := range plan.Moves {
 		h.jobs.Go(func() { h.move(move) })
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/manager/evacuation"
 	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/manager/planner"
 	"github.com/placewell/placewell/internal/manager/records"
@@ -51,17 +52,18 @@ type leaderState struct {
 	// changed rings whenever anything that a job reads has changed.
 	changed sleep.Bell
 
-	fleet     *fleet.Fleet
-	roster    *roster
-	revoker   *revoker
-	healer    *healer
-	inventory *machineInventory
-	traffic   traffic.Meter
-	judging   judging
-	controls  atomic.Pointer[admin.Controls]
-	gateways  atomic.Pointer[admin.Gateways]
-	stores    *stores
-	notices   notice.Board
+	fleet      *fleet.Fleet
+	roster     *roster
+	revoker    *revoker
+	healer     *healer
+	inventory  *machineInventory
+	traffic    traffic.Meter
+	judging    judging
+	controls   atomic.Pointer[admin.Controls]
+	evacuation atomic.Pointer[evacuation.Plan]
+	gateways   atomic.Pointer[admin.Gateways]
+	stores     *stores
+	notices    notice.Board
 	// raised says that the log is in this release's format.
 	raised atomic.Bool
 	// alone is the value of aloneKey.
@@ -137,6 +139,7 @@ func (r *leaderState) load() error {
 	}
 	r.releases, r.plans, r.placers = releases, plans, map[control.Version]*placer{}
 	r.controls.Store(&controls)
+	r.evacuation.Store(new(evacuation.Plan))
 	r.roster, r.inventory, r.stores = newRoster(r, holders), newCensus(r, listings), newStores(r, shards)
 	r.revoker = newRevoker(r)
 	delete(holders, lease.Stranger)

@@ -23,6 +23,7 @@ func (m *manager) measure(p metrics.Page) {
 	measureRollouts(p, s.Rollouts)
 	p.Flag("release_regressed", "Whether the version that serves has been doing worse than the one before, since its verdict.", r.judging.hasRegressed())
 	measurePlacement(p, s)
+	measureZones(p, s)
 	for _, server := range s.Servers {
 		p.Gauge("server_info", "Always 1, for each manager and store server.", 1,
 			"address", server.Address, "role", server.Role, "zone", server.Zone, "group", server.Group, "state", server.State)
@@ -65,6 +66,16 @@ func measureRollouts(p metrics.Page, history []admin.Rollout) {
 	p.Flag("last_rollout_dropped", "Whether the last rollout to end was dropped.", ended.State == admin.Dropped)
 	p.Flag("last_deploy_bad", "Whether the last version to be judged was bad.", verdict == admin.Bad)
 	p.Gauge("last_rollout_hold_seconds", "The longest that its cut held a request.", ended.MaxHoldMS/1000)
+}
+
+func measureZones(p metrics.Page, s admin.Status) {
+	if loss := s.ZoneLoss; loss != nil {
+		p.Flag("survives_zone_loss", "Whether the other zones could carry the present load if any one were lost.", loss.Survives)
+		p.Gauge("machines_needed", "The machines, spread evenly over the zones, that would survive one's loss at the present load.", float64(loss.MachinesNeeded))
+	}
+	for zone, part := range s.Withheld {
+		p.Gauge("zone_withheld", "The part of the work of a drained, lossy or returning zone that the others do.", part, "zone", zone)
+	}
 }
 
 func measurePlacement(p metrics.Page, s admin.Status) {

@@ -7,6 +7,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/cluster/schema"
+	"github.com/placewell/placewell/internal/manager/evacuation"
 	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/manager/replace"
 	"github.com/placewell/placewell/internal/manager/rollout"
@@ -25,6 +26,7 @@ type dispatcher struct {
 	began      bool
 	balancer   route.Balancer
 	balanced   time.Time
+	evacuator  evacuation.Controller
 	conditions notice.Conditions
 	lossy      notice.Conditions
 }
@@ -57,11 +59,12 @@ func (d *dispatcher) pass() time.Duration {
 	chores := d.assignments
 	common.Recall = d.recall
 	d.mu.Unlock()
-	drained := d.controls.Load().Drained
-	refuge := slices.ContainsFunc(snapshot.Nodes, func(n fleet.Node) bool { return n.Up && !emptying(n, drained) })
+	controls, closed := d.controls.Load(), d.evacuation.Load().Closed
+	refuge := slices.ContainsFunc(snapshot.Nodes, func(n fleet.Node) bool { return n.Up && !emptying(n, controls) })
 	for _, n := range snapshot.Nodes {
 		orders := common
 		orders.Stranded = n.Leaving && !refuge
+		orders.Closed = closed[n.Machine.Name]
 		for _, v := range versions {
 			orders.Versions = append(orders.Versions, v.orders(n.Machine, chores))
 		}
@@ -87,6 +90,7 @@ func (d *dispatcher) prepare(state *rollout.State, placers []*placer, snapshot f
 	d.mu.Lock()
 	settling, round := d.driver.Settling(), d.driver.Leases.Round()
 	d.mu.Unlock()
+	sites := d.evacuate(state.Serving.Version, snapshot)
 	for i, staged := range state.Versions()[:len(placers)] {
 		release, placement := placers[i].release, placers[i].placement.Load()
 		programs = append(programs, &release.Program)
@@ -118,6 +122,7 @@ func (d *dispatcher) prepare(state *rollout.State, placers []*placer, snapshot f
 			d.publishGateways(&release.Program, v.plan, snapshot.Nodes)
 		}
 		d.replaceSick(v, snapshot.Nodes)
+		v.directory.Locate(sites)
 		v.directory.Update(v.plan, staged.Stage, reachable(release, snapshot.Nodes))
 		v.spread.update(time.Now(), staged.Version, snapshot.Nodes, managers)
 		versions[staged.Version], ready = v, append(ready, v)

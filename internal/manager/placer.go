@@ -14,6 +14,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/cluster/notice"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/manager/planner"
 	"github.com/placewell/placewell/internal/manager/readiness"
@@ -201,8 +202,9 @@ func (p *placer) step() time.Duration {
 	asked := planner.Controls{
 		Frozen: controls.Frozen || p.release.Version < rollouts.Serving.Version, Rollout: heldByRollout(rollouts, p.release.Version, snapshot.Nodes),
 		Apart: controls.Apart, Lease: lease.Stretch(rollouts.Lease), Silent: silences(p.release, snapshot), Rest: rest,
+		Evacuating: r.evacuation.Load().Resting != "",
 	}
-	machines := placeable(p.release, snapshot, controls.Drained)
+	machines := placeable(p.release, snapshot, controls)
 	var plan control.Plan
 	var changed bool
 	if !p.survive(func() { plan, changed = p.planner.Step(clock.Now(), machines, asked) }) {
@@ -275,12 +277,12 @@ func (p *placer) log(state *planner.State) error {
 }
 
 // placeable returns the machines on which a version can be placed.
-func placeable(release *control.Release, snapshot fleet.Snapshot, drained []string) []planner.Machine {
+func placeable(release *control.Release, snapshot fleet.Snapshot, controls *admin.Controls) []planner.Machine {
 	machines := make([]planner.Machine, 0, len(snapshot.Nodes))
 	for _, n := range snapshot.Nodes {
 		if status := n.Of(release); n.Up && status.Problem == "" && plausible(release, status) {
 			machines = append(machines, planner.Machine{
-				Machine: n.Machine, Processes: status.Processes, Draining: emptying(n, drained), Slowed: n.Slowed || n.Overloaded,
+				Machine: n.Machine, Processes: status.Processes, Draining: emptying(n, controls), Slowed: n.Slowed || n.Overloaded,
 			})
 		}
 	}
@@ -298,10 +300,10 @@ func silences(release *control.Release, snapshot fleet.Snapshot) map[string]time
 	return silent
 }
 
-// emptying reports whether a machine is to run no modules. Drained is in order.
-func emptying(n fleet.Node, drained []string) bool {
-	_, found := slices.BinarySearch(drained, n.Machine.Name)
-	return found || n.Leaving || n.Shunned
+// emptying reports whether a machine is to run no modules.
+func emptying(n fleet.Node, controls *admin.Controls) bool {
+	_, found := slices.BinarySearch(controls.Drained, n.Machine.Name)
+	return found || n.Leaving || n.Shunned || slices.Contains(controls.DrainedZones, n.Machine.Zone)
 }
 
 // plausible reports whether a status, which the user's code helped to write,

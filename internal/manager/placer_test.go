@@ -9,6 +9,7 @@ import (
 	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/manager/evacuation"
 	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/manager/planner"
 	"github.com/placewell/placewell/internal/manager/rollout"
@@ -43,6 +44,7 @@ func TestAPlanThatTheLogRefusedStartsNoLimitedCopy(t *testing.T) {
 		r.Logger, r.fleet = slog.New(slog.DiscardHandler), fleet.New(time.Hour, nil, func() {})
 		r.driver = rollout.NewDriver(clock.Now(), &rollout.State{Lease: time.Hour, Serving: rollout.Running{Version: 1}}, nil)
 		r.controls.Store(new(admin.Controls))
+		r.evacuation.Store(new(evacuation.Plan))
 		machine := control.Machine{Name: "m", Incarnation: 1, Cores: 1, ModuleMemory: 1 << 30}
 		if err := r.fleet.Connect().Tell(&control.Status{Machine: machine}); err != nil {
 			t.Fatal(err)

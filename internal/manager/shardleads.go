@@ -29,6 +29,7 @@ func (s *stores) balanceLeads() {
 			shards = m.Shards
 		}
 		usage := s.readUsage(ctx, slices.Concat(shards...))
+		balancer.Unfit = s.leaderState.unfitToLead()
 		for _, move := range balancer.Step(clock.Now(), shards, usage) {
 			s.handOver(ctx, move)
 		}

@@ -22,7 +22,7 @@ func (r *leaderState) status(context.Context, struct{}) (admin.Status, error) {
 	status := admin.Status{
 		Leader: r.Address, Serving: state.Serving.Version, Managers: r.replicas(), Stores: r.stores.shards.Load(),
 		Controls: *r.controls.Load(), Rollouts: r.history(), ModuleStarts: r.oldMoves.Load(),
-		Store: r.stores.health(r.stores.latest()), Servers: r.healer.servers(), LeaderSince: r.began,
+		Store: r.stores.health(r.stores.latest()), Servers: r.healer.servers(), LeaderSince: r.began, Withheld: r.evacuation.Load().Withheld,
 	}
 	status.AddZones(status.Managers)
 	if state.Restored {
@@ -44,7 +44,7 @@ func (r *leaderState) status(context.Context, struct{}) (admin.Status, error) {
 		if slices.ContainsFunc(snapshot.Nodes, func(n fleet.Node) bool { return n.Up }) {
 			status.Edges, status.HotEdges = summary.Edges, summary.HotEdges
 		}
-		status.Pending, status.Problem = summary.Pending, summary.Problem
+		status.Pending, status.Problem, status.ZoneLoss = summary.Pending, summary.Problem, summary.ZoneLoss
 		status.Routes = r.traffic.Routes(time.Now(), &p.release.Program)
 		status.Shapes = describeShapes(summary.Shapes, snapshot)
 	}
@@ -58,7 +58,7 @@ func (r *leaderState) status(context.Context, struct{}) (admin.Status, error) {
 	status.Notices = notices[:min(len(notices), mostNotices)]
 	for _, n := range r.inventory.machines(snapshot) {
 		m := describeMachine(n, programs)
-		m.State = r.machineState(n, status.Controls.Drained)
+		m.State = r.machineState(n, &status.Controls)
 		status.Machines = append(status.Machines, m)
 	}
 	return status, nil
@@ -125,7 +125,7 @@ func describeMachine(n fleet.Node, programs map[control.Version]*control.Program
 	return m
 }
 
-func (r *leaderState) machineState(n fleet.Node, drained []string) string {
+func (r *leaderState) machineState(n fleet.Node, controls *admin.Controls) string {
 	if !n.Up {
 		r.mu.Lock()
 		defer r.mu.Unlock()
@@ -135,9 +135,9 @@ func (r *leaderState) machineState(n fleet.Node, drained []string) string {
 		return admin.MachineExpired
 	}
 	switch {
-	case n.Unreachable != "" && !n.Leaving && !slices.Contains(drained, n.Machine.Name):
+	case n.Unreachable != "" && !n.Leaving && !slices.Contains(controls.Drained, n.Machine.Name):
 		return admin.MachineUnreachable
-	case !emptying(n, drained):
+	case !emptying(n, controls):
 		return admin.MachineUp
 	case !n.Empty():
 		return admin.MachineDraining
@@ -175,7 +175,7 @@ func (r *leaderState) tryPlacing(ctx context.Context, build *control.Release) (i
 		blue.ask(func(plan *planner.Planner) { from = plan.State() })
 	}
 	controls, trial := r.controls.Load(), planner.New(build, from)
-	machines := placeable(build, snapshot, controls.Drained)
+	machines := placeable(build, snapshot, controls)
 	plan, err := trial.Rehearse(clock.Now(), machines, planner.Controls{Frozen: true, Apart: controls.Apart})
 	return len(plan.Slots), err
 }

@@ -44,6 +44,7 @@ func (n *node) followManager(ctx context.Context) {
 	var repeats time.Duration
 	finder.Follow(ctx, func(ctx context.Context, link admin.Link) error {
 		n.setPath(link.Via)
+		n.link.Store(&link)
 		return n.session(ctx, link, func() {
 			slog.Info("linked to the leading manager")
 			last = ""
@@ -186,6 +187,7 @@ func (n *node) report(ctx context.Context, conn *rpc.Conn) error {
 		own, ticks := n.supervisor.OwnCPU(), cores.Read()
 		report := control.Report{
 			Elapsed: now.Sub(since), CPU: cpu - used, Loss: count.lossSince(counted),
+			Datagrams: count.datagrams.since(counted.datagrams), Segments: count.tcp.since(counted.tcp),
 			OwnCPU: max(own-ownBefore, 0), Busy: float32(1 - ticks.IdleSince(ticksBefore)), NoStore: n.store.Unreachable(),
 			Profiles: append(n.supervisor.TakeProfiles(), n.gateway.TakeProfiles()...),
 		}

@@ -3,6 +3,7 @@ package node
 import (
 	"github.com/prometheus/procfs"
 
+	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/transport/datagram"
 )
 
@@ -38,6 +39,10 @@ func countTCP() packetCounts {
 // lossSince returns the part of the packets since before that were lost, for the kind that fared worse.
 func (s segments) lossSince(before segments) float32 {
 	return max(s.datagrams.lossSince(before.datagrams), s.tcp.lossSince(before.tcp))
+}
+
+func (c packetCounts) since(before packetCounts) control.Packets {
+	return control.Packets{All: float32(c.all - before.all), Lost: float32(c.lost - before.lost)}
 }
 
 func (c packetCounts) lossSince(before packetCounts) float32 {

@@ -31,6 +31,7 @@ import (
 	"github.com/placewell/placewell/internal/gateway"
 	"github.com/placewell/placewell/internal/gateway/express"
 	"github.com/placewell/placewell/internal/gateway/ledger"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/node/leasing"
 	"github.com/placewell/placewell/internal/node/logbook"
 	"github.com/placewell/placewell/internal/node/reach"
@@ -78,6 +79,8 @@ type node struct {
 	// changed holds a token while the status may differ from the last one sent.
 	changed            chan struct{}
 	leaving, connected atomic.Bool
+	// link is that of the latest session with a leading manager, or nil.
+	link atomic.Pointer[admin.Link]
 	// saidFarewell is set while the last status sent says that the node is leaving and has no process.
 	saidFarewell atomic.Bool
 	// turnedAway is the gateway's count as of the last report. It outlasts a connection,
@@ -163,6 +166,7 @@ func (n *node) serve(ctx context.Context, members *rpc.Server) error {
 	group.Go(func() error { return members.Serve(n.config.Members) })
 	group.Go(func() error { return clients.Serve(n.clientListener()) })
 	group.Go(func() error { n.followManager(linked); return nil })
+	group.Go(func() error { n.watchIsolation(linked); return nil })
 	group.Go(func() error {
 		<-ctx.Done()
 		defer unlink()

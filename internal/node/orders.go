@@ -22,6 +22,7 @@ func (n *node) apply(orders control.Orders) {
 	defer n.mu.Unlock()
 	previous := n.orders
 	n.orders = orders
+	n.gateway.SetEvacuated(orders.Closed)
 	if orders.Stores != nil {
 		n.store.SetMap(orders.Stores)
 	}

@@ -67,6 +67,13 @@ func (s *standing) noteOrders() {
 	s.settle()
 }
 
+// inDoubt reports whether the lease has come back after a lapse, and fresh orders have not.
+func (s *standing) inDoubt() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.needed != 0
+}
+
 // settle ends the doubt if it can, and reports whether it has, and so has published the rights.
 func (s *standing) settle() bool {
 	if s.needed == 0 || s.ordered < s.needed {

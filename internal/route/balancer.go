@@ -11,11 +11,17 @@ const (
 	// report. Calls from others are a third to a half of a machine's work, so a quarter of an error goes at a time.
 	// Passing a request on saves a machine less than a call does, so weights below 0 move by negativeWeightGain.
 	weightGain, negativeWeightGain = 0.5, 1.25
+	// relaxGain is the part of its way back to 1 that a weight goes in each report, while it has no reason to differ.
+	relaxGain = 1.0 / 8
 	// A weight lies between minWeight and maxWeight. Below 0 the machine gets no
 	// calls, and its gateway passes that part of its own requests on.
 	minWeight, maxWeight = -0.9, 4
 	// A shape whose machines all use less than lightLoadCPU of their CPU has no queue to even out.
 	lightLoadCPU = 0.35
+	// A zone has room while its machines of a shape use less than roomyCPU. It then keeps its own calls, although
+	// another zone is less busy. Its headroom is how many times its fair share it keeps at most.
+	roomyCPU                 = 0.6
+	minHeadroom, maxHeadroom = 1.0625, 2
 	// Passing a request on costs the fleet a hop, so only a machine above forwardAboveCPU does.
 	forwardAboveCPU = 0.6
 	// Weights are published in steps of weightStep, once they are a whole step off.
@@ -39,14 +45,16 @@ type Balancer struct{ machines map[string]*weight }
 
 type weight struct {
 	exact, published float64
+	// headroom is 0 until the machine has been observed.
+	headroom float64
 	// lossy is set from when the machine loses packets until it gets calls again.
 	lossy bool
 }
 
 // Usage is what a machine last reported: the part of its cores in use, and of its packets lost.
 type Usage struct {
-	Machine   string
-	CPU, Loss float64
+	Machine, Zone string
+	CPU, Loss     float64
 }
 
 // Observe takes one report of each machine, in groups that can take each other's work.
@@ -59,16 +67,24 @@ func (b *Balancer) Observe(groups [][]Usage) (lossy []string) {
 		for _, u := range group {
 			mean, most = mean+u.CPU/n, max(most, u.CPU)
 		}
+		zones, roomy := b.zoneMeans(group)
+		headroom := min(max(roomyCPU/mean, minHeadroom), maxHeadroom)
 		for _, u := range group {
-			w := cmp.Or(b.machines[u.Machine], &weight{exact: 1, published: 1})
+			w := b.weightOf(u.Machine)
+			if math.Abs(headroom-w.headroom) > 2*weightStep || headroom == minHeadroom {
+				w.headroom = headroom
+			}
 			next, others := w.exact+weightGain*(mean-u.CPU), (mean*n-u.CPU)/(n-1)
+			if zone := zones[u.Zone]; roomy {
+				next = w.exact + weightGain*(zone.cpu-u.CPU) + (1-zone.weight)*relaxGain
+			}
 			switch {
 			case n > 1 && u.Loss > tooLossy && others*(1+callsShare/(n-1)) < maxOthersCPU:
 				next, w.lossy = minWeight, true
 			case n > 1 && u.CPU >= saturatedCPU && others < maxOthersCPU:
 				next = min(next, w.exact-saturatedGain*(saturatedCPU-others)*(saturatedCPU-others))
 			case most < lightLoadCPU:
-				next = w.exact + (1-w.exact)/8
+				next = w.exact + (1-w.exact)*relaxGain
 			case next < 0:
 				next = min(w.exact+negativeWeightGain*(max(mean, forwardAboveCPU)-u.CPU), 0)
 			}
@@ -92,6 +108,35 @@ func (b *Balancer) Observe(groups [][]Usage) (lossy []string) {
 	}
 	b.machines = machines
 	return lossy
+}
+
+func (b *Balancer) weightOf(machine string) *weight {
+	return cmp.Or(b.machines[machine], &weight{exact: 1, published: 1})
+}
+
+// A zoneMean is the mean of one zone's machines in a group.
+type zoneMean struct{ machines, cpu, weight float64 }
+
+// zoneMeans also reports whether the group has several zones, and each has room.
+func (b *Balancer) zoneMeans(group []Usage) (zones map[string]zoneMean, roomy bool) {
+	zones = map[string]zoneMean{}
+	for _, u := range group {
+		z := zones[u.Zone]
+		z.machines++
+		z.cpu += (u.CPU - z.cpu) / z.machines
+		z.weight += (b.weightOf(u.Machine).exact - z.weight) / z.machines
+		zones[u.Zone] = z
+	}
+	roomy = len(zones) > 1
+	for _, z := range zones {
+		roomy = roomy && z.cpu < roomyCPU
+	}
+	return zones, roomy
+}
+
+// headroom returns how many times its fair share of calls a machine may get, so that they stay in its zone.
+func (b *Balancer) headroom(machine string) float64 {
+	return cmp.Or(b.weightOf(machine).headroom, minHeadroom)
 }
 
 // SlowStart sets a machine's weight to 0, from which it rises as others' do. It is for a machine that is

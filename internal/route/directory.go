@@ -34,6 +34,7 @@ type Directory struct {
 	program *control.Program
 	rings   []ring
 	seats   map[string]shapeRank
+	sites   map[string]Site
 	fleet   int
 	given   map[string]*control.Peers
 
@@ -60,9 +61,10 @@ type ring struct {
 
 // shapeRank is a machine's rank among the machines with its home shape.
 type shapeRank struct {
+	Site
 	home, rank, of int
 	own            []ownPeer
-	apertures      []aperture // by shape
+	partners       [][]partner // by shape
 }
 
 type ownPeer struct {
@@ -90,11 +92,11 @@ func (d *Directory) Update(plan control.Plan, stage control.Stage, machines []Ma
 	leaveOutWithdrawn(processes)
 	rings := make([]ring, len(plan.Routes.Shapes))
 	homes := map[int]int{}
-	names := inRingOrder(plan.Slots)
+	names := d.inRingOrder(plan.Slots)
 	d.seats = make(map[string]shapeRank, len(names))
 	for _, name := range names {
 		home := homeShape(plan.Slots[name])
-		s := shapeRank{home: home, rank: homes[home], apertures: make([]aperture, len(rings))}
+		s := shapeRank{Site: d.sites[name], home: home, rank: homes[home], partners: make([][]partner, len(rings))}
 		homes[home]++
 		for _, slot := range plan.Slots[name] {
 			if slot.Shape == control.NoShape {
@@ -166,10 +168,11 @@ func (d *Directory) Peers(machine string) *control.Peers {
 func (r ring) window(s shapeRank, shape int) []control.Peer {
 	n := len(r.replicas)
 	first, width := s.rank*n/s.of, min(max(window, (2*n+s.of-1)/s.of), widestWindow)
-	if s.apertures != nil && s.apertures[shape].shares != nil {
+	var partners []partner
+	if s.partners != nil && s.partners[shape] != nil {
 		// The window lies around the partners, and moves in steps of two, so that it seldom does.
-		a := s.apertures[shape]
-		first, width = a.first/2*2+n-1, max(window, (len(a.shares)+4)/2*2)
+		partners = s.partners[shape]
+		first, width = partners[0].replica/2*2+n-1, max(window, (len(partners)+4)/2*2)
 	}
 	reach := n
 	if r.filling {
@@ -181,6 +184,12 @@ func (r ring) window(s shapeRank, shape int) []control.Peer {
 	peers := make([]control.Peer, 0, width)
 	for i := first; len(peers) < width && i < first+reach; i++ {
 		if peer := r.replicas[i%n]; peer.Incarnation != 0 {
+			peers = append(peers, peer)
+		}
+	}
+	// Partners in another zone lie elsewhere on the ring.
+	for _, p := range partners {
+		if peer := r.replicas[p.replica]; peer.Incarnation != 0 && !slices.Contains(peers, peer) {
 			peers = append(peers, peer)
 		}
 	}
@@ -198,17 +207,18 @@ func homeShape(slots []control.Slot) int {
 	return slots[0].Shape
 }
 
-// inRingOrder sorts machines by hash, so that neighbours rarely share a rack.
-func inRingOrder(slots map[string][]control.Slot) []string {
+// inRingOrder sorts machines by zone, so that a window seldom leaves its caller's. Within a
+// zone it sorts them by hash, so that neighbours rarely share a rack.
+func (d *Directory) inRingOrder(slots map[string][]control.Slot) []string {
 	type hashed struct {
-		hash uint64
-		name string
+		hash       uint64
+		name, zone string
 	}
 	order := make([]hashed, 0, len(slots))
 	for name := range slots {
-		order = append(order, hashed{xxhash.Sum64String(name), name})
+		order = append(order, hashed{xxhash.Sum64String(name), name, d.sites[name].Zone})
 	}
-	slices.SortFunc(order, func(a, b hashed) int { return cmp.Compare(a.hash, b.hash) })
+	slices.SortFunc(order, func(a, b hashed) int { return cmp.Or(cmp.Compare(a.zone, b.zone), cmp.Compare(a.hash, b.hash)) })
 	names := make([]string, len(order))
 	for i, h := range order {
 		names[i] = h.name

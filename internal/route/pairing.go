@@ -53,32 +53,45 @@ func pair(demands, weights []float64) []aperture {
 	return apertures
 }
 
-// pairAll gives each seat its apertures. Names are in ring order.
+// pairAll gives each seat its partners. Names are in ring order.
 func (d *Directory) pairAll(routes *control.Routes, stage control.Stage, names []string) {
 	// Machines of one home lie together, so that two shapes that call each other pair the same machines both ways.
 	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(d.seats[a].home, d.seats[b].home) })
 	owners := map[string]float32{}
+	callers := make([]caller, len(names))
 	for shape, r := range d.rings {
-		weights, demands := make([]float64, len(r.replicas)), make([]float64, len(names))
+		callees := make([]callee, len(r.replicas))
 		for i, peer := range r.replicas {
+			site := d.seats[peer.Machine].Site
+			weight, _ := d.balancer.Weight(peer.Machine)
 			// A replica of a new version keeps its place while it starts, so that windows stay put.
 			if peer.Incarnation != 0 || stage == control.Starting {
-				weights[i], _ = d.balancer.Weight(peer.Machine)
+				callees[i] = callee{site.Zone, weight * site.share(), d.balancer.headroom(peer.Machine)}
 			}
-			if r.keyed && peer.Incarnation != 0 && weights[i] != 1 {
-				owners[peer.Machine] = float32(max(weights[i], minOwnerWeight))
+			if asOwner := max(weight, minOwnerWeight) * site.share(); r.keyed && peer.Incarnation != 0 && asOwner != 1 {
+				owners[peer.Machine] = float32(asOwner)
 			}
 		}
 		for i, name := range names {
-			demands[i] = d.demand(routes, name, shape)
+			site := d.seats[name].Site
+			callers[i] = caller{site.Zone, d.demand(routes, name, shape) * site.share()}
 		}
-		for i, a := range pair(demands, weights) {
-			d.seats[names[i]].apertures[shape] = a
+		for i, partners := range pairByZone(callers, callees) {
+			d.seats[names[i]].partners[shape] = worthALink(partners)
 		}
 	}
 	if !maps.Equal(owners, d.owners) {
 		d.owners = owners
 	}
+}
+
+// worthALink leaves out the partners that would get very few of a machine's calls.
+func worthALink(partners []partner) []partner {
+	var most float64
+	for _, p := range partners {
+		most = max(most, p.share)
+	}
+	return slices.DeleteFunc(partners, func(p partner) bool { return p.share < minPartnerShare*most })
 }
 
 // demand returns how much a machine sends to a shape on other machines.
@@ -103,11 +116,11 @@ func (d *Directory) Steering(machine string) *control.Steering {
 	s := &control.Steering{Partners: make([][]control.Partner, len(d.rings)), Owners: d.owners}
 	_, shed := d.balancer.Weight(machine)
 	s.Shed = float32(shed)
-	for shape, a := range d.seats[machine].apertures {
-		for i, share := range a.shares {
-			if peer := d.rings[shape].replicas[a.first+i]; peer.Incarnation != 0 && share >= minPartnerShare*slices.Max(a.shares) {
+	for shape, partners := range d.seats[machine].partners {
+		for _, p := range partners {
+			if peer := d.rings[shape].replicas[p.replica]; peer.Incarnation != 0 {
 				s.Partners[shape] = append(s.Partners[shape], control.Partner{
-					Incarnation: peer.Incarnation, Weight: float32(math.Ceil(share * shareSteps)),
+					Incarnation: peer.Incarnation, Weight: float32(math.Ceil(p.share * shareSteps)),
 				})
 			}
 		}

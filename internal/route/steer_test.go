@@ -71,14 +71,14 @@ func TestTheBalancerEvensOutUnequalMachines(t *testing.T) {
 func TestWeightsReturnToOneWhenTheLoadHasPassed(t *testing.T) {
 	var b Balancer
 	for range 20 {
-		b.Observe([][]Usage{{{"slow", 1, 0}, {"fast", 0.5, 0}}, {{"alone", 1, 0}}})
+		b.Observe([][]Usage{{{Machine: "slow", CPU: 1}, {Machine: "fast", CPU: 0.5}}, {{Machine: "alone", CPU: 1}}})
 	}
 	_, shed := b.Weight("slow")
 	if weight, aloneSheds := b.Weight("alone"); shed == 0 || weight != 1 || aloneSheds != 0 {
 		t.Fatalf("a slow machine sheds %v; one with nobody to take its work has weight %v and sheds %v", shed, weight, aloneSheds)
 	}
 	for range 60 {
-		b.Observe([][]Usage{{{"slow", 0.2, 0}, {"fast", 0.1, 0}}})
+		b.Observe([][]Usage{{{Machine: "slow", CPU: 0.2}, {Machine: "fast", CPU: 0.1}}})
 	}
 	if weight, shed := b.Weight("slow"); math.Abs(weight-1) > weightStep || shed != 0 {
 		t.Errorf("it has weight %v and sheds %v", weight, shed)

@@ -28,6 +28,8 @@ type Orders struct {
 	// Stranded tells a node that is leaving that no other machine can take its
 	// modules, so that it need not wait for them to be moved.
 	Stranded bool
+	// Closed makes the gateway fail its health check, since work is withheld from its zone. It serves what still comes.
+	Closed bool `cbor:",omitempty"`
 	// Sequence rises with each change, within one connection.
 	Sequence uint64
 	// Versions has at most two entries. The node stops every other version.

@@ -22,11 +22,16 @@ type Report struct {
 	// NoStore says that the node cannot reach some shard.
 	NoStore bool `cbor:",omitempty"`
 	// Loss is the part of its host's TCP segments that were lost.
-	Loss     float32 `cbor:",omitempty"`
-	Profiles []Profile
+	Loss float32 `cbor:",omitempty"`
+	// Datagrams counts the node's own, and Segments those of its host's TCP.
+	Datagrams, Segments Packets
+	Profiles            []Profile
 	// TurnedAway counts the requests that the gateway refused before they had a route, and so a version.
 	TurnedAway uint64 `cbor:",omitempty"`
 }
+
+// Packets counts those that were sent or received, and those of them that were lost.
+type Packets struct{ All, Lost float32 }
 
 // Profile is the traffic of one version. A process fills in Edges, Costs, Times, Signals and NoStore, and
 // a gateway the rest. Profiles are merged by appending their lists.

@@ -90,6 +90,11 @@ func (c *Client) Drain(ctx context.Context, machine string, on bool) (Controls, 
 	return call(ctx, c, OpControl, Control{Drain: machine, Undo: !on})
 }
 
+// DrainZone moves all work and every lead out of a zone, or lets them return.
+func (c *Client) DrainZone(ctx context.Context, zone string, on bool) (Controls, error) {
+	return call(ctx, c, OpControl, Control{DrainZone: zone, Undo: !on})
+}
+
 // Remove takes machines that are down off the list, and revokes their certificates.
 func (c *Client) Remove(ctx context.Context, machines ...string) error {
 	_, err := call(ctx, c, OpRemove, machines)

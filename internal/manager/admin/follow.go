@@ -27,6 +27,8 @@ type Link struct {
 	Via string
 	// Followers returns the working connections to the other managers, in a steady order.
 	Followers func() []*rpc.Conn
+	// ReachesMost reports whether the network leads to most of the managers before ctx ends. It works after the session too.
+	ReachesMost func(ctx context.Context, managers []string) bool
 }
 
 // Follow runs session on a connection to whichever manager leads, again and
@@ -64,7 +66,7 @@ func (l *links) stay(ctx context.Context, link answer, session func(context.Cont
 		cancel()
 		successor <- next
 	}()
-	err := session(ctx, Link{link.conn, link.via, func() []*rpc.Conn { return l.others(link.address) }})
+	err := session(ctx, Link{link.conn, link.via, func() []*rpc.Conn { return l.others(link.address) }, l.reachesMost})
 	cancel()
 	if next := <-successor; next.conn != nil {
 		// The silent manager may still think that the session is on.

@@ -1,12 +1,15 @@
 package admin
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/sleep"
@@ -16,6 +19,10 @@ import (
 // standbyGap is the longest pause between the dials of idle connections. It spreads
 // out a fleet's handshakes with a manager that has just started.
 const standbyGap = 5 * time.Second
+
+// opPing is served by no manager, so each refuses it at once, which shows that it answers.
+// OpLeader would not do, since it ends the session on its connection.
+const opPing = rpc.Op[struct{}, struct{}](99)
 
 // links holds at most one connection to each manager.
 type links struct {
@@ -89,6 +96,31 @@ func (l *links) others(except string) (conns []*rpc.Conn) {
 		}
 	}
 	return conns
+}
+
+// reachesMost counts a refused connection as an answer, since the host that refused it was reached.
+func (l *links) reachesMost(ctx context.Context, managers []string) bool {
+	answers := make(chan bool, len(managers))
+	for _, address := range managers {
+		go func() {
+			conn, err := l.get(ctx, address)
+			if err == nil {
+				_, _ = opPing.Call(ctx, conn, struct{}{})
+				err = cmp.Or(ctx.Err(), conn.Err())
+			}
+			answers <- err == nil || errors.Is(err, syscall.ECONNREFUSED)
+		}()
+	}
+	reached := 0
+	for range managers {
+		if <-answers {
+			reached++
+		}
+		if 2*reached > len(managers) {
+			return true
+		}
+	}
+	return len(managers) == 0
 }
 
 func open(conn *rpc.Conn) bool { return conn != nil && conn.Err() == nil }

@@ -109,9 +109,10 @@ type Deploy struct {
 
 // Control changes one of the operator's Controls: Freeze, Apart or Drain.
 type Control struct {
-	Freeze bool
-	Apart  [2]string
-	Drain  string
+	Freeze    bool
+	Apart     [2]string
+	Drain     string
+	DrainZone string `cbor:",omitempty"`
 	// Undo reverses it.
 	Undo bool
 }

@@ -34,6 +34,10 @@ type Status struct {
 	// Pending says what a move waits for, and Problem why placement is stuck.
 	Pending string `json:"pending,omitempty"`
 	Problem string `json:"problem,omitempty"`
+	// ZoneLoss is nil unless a version serves in several zones.
+	ZoneLoss *planner.ZoneLoss `json:"zone_loss,omitempty"`
+	// Withheld gives, for each zone that is drained, lossy or just back, the part of its work that the others do.
+	Withheld map[string]float64 `json:"withheld,omitempty"`
 	// Notices holds the standing conditions, oldest first, and then the runtime's own actions, latest first.
 	Notices []notice.Notice `json:"notices,omitempty"`
 	// Rollouts holds the latest, oldest first.
@@ -85,6 +89,8 @@ type Controls struct {
 	Apart [][2]string `json:"apart"`
 	// Drained lists the machines that are to run no modules.
 	Drained []string `json:"drained"`
+	// DrainedZones lists the zones that are to run no modules, take no requests and lead no group.
+	DrainedZones []string `json:"drained_zones,omitempty"`
 }
 
 // The states of a machine.

@@ -27,10 +27,29 @@ func (p page) figures() []figure {
 	if n := p.Events.Conditions; n > 0 {
 		standing.Value, standing.Tone = strconv.Itoa(n), p.Events.Top[0].Tone
 	}
-	return []figure{
+	figures := []figure{
 		p.serving(), requests, p.Traffic.Failures.figure(p.gap()), p.programs(), standing,
 		share("Machines up", len(up), len(p.Machines)), healthy("Managers", p.Managers), healthy("Store servers", p.Shards...),
 	}
+	if p.ZoneLoss != nil {
+		figures = append(figures, p.zoneLoss())
+	}
+	return figures
+}
+
+func (p page) zoneLoss() figure {
+	f := figure{Label: "Survives a zone's loss", Value: "yes", Tone: "good", Note: fmt.Sprintf("needs %d machines", p.ZoneLoss.MachinesNeeded)}
+	switch loss := p.ZoneLoss; {
+	case p.Traffic.Unheard:
+		f.Value, f.Tone, f.Note = "unknown", "quiet", ""
+	case len(loss.Homeless) > 0:
+		f.Value, f.Tone, f.Note = "no", "bad", "modules fit only in "+loss.Zone
+	case !loss.Survives:
+		f.Value, f.Tone = "no", "bad"
+	case len(loss.Confined) > 0:
+		f.Value, f.Tone, f.Note = "after a gap", "warn", "modules run only in "+loss.Zone
+	}
+	return f
 }
 
 func (p page) serving() figure {

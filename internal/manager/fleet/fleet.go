@@ -40,6 +40,8 @@ type Node struct {
 	Unheard time.Duration
 
 	link *Link
+	// packets holds fading sums of its reports' datagrams and segments.
+	packets [2]control.Packets
 }
 
 // Find returns the node's status for a version, or the zero value.

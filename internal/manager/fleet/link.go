@@ -141,6 +141,7 @@ func (l *Link) Measure(report control.Report) {
 	if l.current() && report.Elapsed > 0 && l.node.Machine.Cores > 0 {
 		l.node.CPU = report.CPU.Seconds() / report.Elapsed.Seconds() / l.node.Machine.Cores
 		l.node.Loss = float64(report.Loss)
+		l.node.notePackets(report)
 	}
 }
 

@@ -65,7 +65,7 @@ func sameButForAdvice(a, b control.VersionOrders) bool {
 }
 
 func same(a, b control.Orders, versions func(a, b control.VersionOrders) bool) bool {
-	return a.Stores == b.Stores && a.Revoked == b.Revoked &&
+	return a.Stores == b.Stores && a.Revoked == b.Revoked && a.Closed == b.Closed &&
 		a.ReportEvery == b.ReportEvery && a.Stranded == b.Stranded && a.Recall == b.Recall &&
 		slices.Equal(a.Managers, b.Managers) && slices.Equal(a.SpareManagers, b.SpareManagers) &&
 		slices.EqualFunc(a.Versions, b.Versions, versions)

@@ -2,9 +2,13 @@ package leads
 
 import (
 	"slices"
+	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
 )
+
+// unfitLoad is the load that an unfit leader is taken to have. It is over twice that of any other server.
+const unfitLoad = 100
 
 // A forecast is the hosts' load as it will be after the moves that one step has chosen so far.
 type forecast struct {
@@ -73,11 +77,11 @@ func (f *forecast) bestMove() (best Move, found bool) {
 	bestGain := margin
 	for shard, group := range f.groups {
 		from := leaderOf(group)
-		if from == nil || !from.watchedFor(f.now, shortWindow) {
+		if from == nil || !from.watchedFor(f.now, from.patience()) {
 			continue
 		}
 		for _, to := range group {
-			if to == from || !to.usage.CanLead || !to.watchedFor(f.now, shortWindow) {
+			if to == from || to.unfit || !to.usage.CanLead || !to.watchedFor(f.now, from.patience()) {
 				continue
 			}
 			before, after := f.compare(from, to)
@@ -85,12 +89,24 @@ func (f *forecast) bestMove() (best Move, found bool) {
 			before += f.extra[from.host] / float64(from.usage.Cores)
 			after = max(after, to.host.remembered(f.now))
 			returns := to.host.memory > 0 && f.now.Sub(to.host.lost) < longestMemory
-			if before-after > bestGain && (!returns || before-after > returnShare*before) {
-				best, found, bestGain = Move{shard, from.address, to.address, before, after}, true, before-after
+			gain := before - after
+			if from.unfit {
+				gain = unfitLoad - min(after, unfitLoad/2)
+			}
+			if gain > bestGain && (!returns || gain > returnShare*before) {
+				best, found, bestGain = Move{shard, from.address, to.address, before, after}, true, gain
 			}
 		}
 	}
 	return best, found
+}
+
+// patience returns how long a leader and its followers are watched before the lead moves. One reading will do if it is unfit.
+func (s *server) patience() time.Duration {
+	if s.unfit {
+		return time.Nanosecond
+	}
+	return shortWindow
 }
 
 // compare returns the measured loads of a leader and a follower. Until their medians

@@ -56,6 +56,9 @@ type Move struct {
 
 // A Balancer keeps what it has seen of each server. The zero value is ready.
 type Balancer struct {
+	// Unfit holds the servers that should lead only if no other can, whatever their load. It may be changed between steps.
+	Unfit map[string]bool
+
 	servers map[string]*server // by address
 	hosts   map[string]*host   // by name
 	leaders map[int]*server    // the last that each shard was seen to have
@@ -64,6 +67,7 @@ type Balancer struct {
 type server struct {
 	address      string
 	host         *host
+	unfit        bool
 	usage        kv.Usage  // the latest; zero if it did not answer
 	readings     []reading // of the last longWindow
 	watchedSince clock.Time
@@ -122,13 +126,14 @@ func (b *Balancer) Short(now clock.Time) (shards []int) {
 // observe records the readings, and returns each shard's servers. It forgets all others.
 func (b *Balancer) observe(now clock.Time, shards [][]string, usage map[string]kv.Usage) [][]*server {
 	known := *b
-	*b = Balancer{map[string]*server{}, map[string]*host{}, map[int]*server{}}
+	*b = Balancer{known.Unfit, map[string]*server{}, map[string]*host{}, map[int]*server{}}
 	groups := make([][]*server, len(shards))
 	for shard, addresses := range shards {
 		for _, address := range addresses {
 			name := strings.TrimRight(address, "0123456789") // without the port
 			b.hosts[name] = cmp.Or(b.hosts[name], known.hosts[name], new(host))
 			s := cmp.Or(known.servers[address], &server{address: address, host: b.hosts[name]})
+			s.unfit = b.Unfit[address]
 			s.record(now, usage[address])
 			b.servers[address], groups[shard] = s, append(groups[shard], s)
 		}
@@ -224,6 +229,9 @@ func (s *server) remember(now clock.Time) {
 	h, load := s.host, math.Inf(1)
 	if s.heir != nil {
 		s.heir, load = nil, s.leavingAt
+	}
+	if s.unfit {
+		return // The reason is known, and so will its end be.
 	}
 	if now.Sub(h.lost) > h.memory+longestMemory {
 		h.memory = 0

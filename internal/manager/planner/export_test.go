@@ -93,3 +93,15 @@ func (p *Planner) Seek() { p.seek(p.model(), p.wanted(), true, nil) }
 
 // Moving reports whether a move is under way.
 func (p *Planner) Moving() bool { return p.migration.cause != none }
+
+// Exchange gives machines the places of others, by name, one at a time.
+func (p *Planner) Exchange(other map[string]string) {
+	var wants []layout.Set
+	for _, m := range p.members {
+		if name, changes := other[m.Name]; changes {
+			m = p.byName[name]
+		}
+		wants = append(wants, m.Want)
+	}
+	p.adopt(wants, regroup, gentleShare/2)
+}

@@ -96,7 +96,7 @@ func (p *Planner) advance() {
 	}
 	if p.paused() {
 		j.progressAt = p.now
-		j.urgent = slices.Contains(p.servingReplicas(), 0) || len(p.members) < len(p.present)
+		j.urgent = slices.Contains(p.servingReplicas(), 0) || len(p.members) < len(p.present) || p.exposedByMove()
 	}
 	if j.cordoned && p.overload() > 0 {
 		j.staggered, j.cordoned, j.share = false, false, hurriedShare

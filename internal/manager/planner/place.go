@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,6 +17,7 @@ const repairEvery = 5 * time.Second
 func (p *Planner) place() {
 	p.repairAt = p.now.Add(repairEvery)
 	p.review.forget()
+	p.review.spread = false
 	if len(p.members) == 0 {
 		return
 	}
@@ -63,6 +65,7 @@ func (p *Planner) takeOver() bool {
 // modules have mostly started. Otherwise it takes the best that it can find.
 func (p *Planner) placeFirst() {
 	var start layout.Layout
+	p.rememberAbsent()
 	for _, m := range p.members {
 		m.former = p.earlier[m.Name]
 	}
@@ -99,6 +102,20 @@ func (p *Planner) placeFirst() {
 	p.revision++
 	p.placed, p.informed, p.earlier = true, p.profile.Informed(), nil
 	p.adopt(move.Assign(&p.rules, movable(p.members), start), initial, 1)
+}
+
+// rememberAbsent keeps the last version's places for the machines that are down, so that a zone that
+// misses a rollout comes back with its share of each kind.
+func (p *Planner) rememberAbsent() {
+	for name, silence := range p.controls.Silent {
+		if modules, had := p.earlier[name]; had && p.informed && p.byName[name] == nil {
+			m := p.machineNamed(name)
+			m.former, m.seenAt = modules, p.now.Add(-silence)
+			p.all = append(p.all, m)
+		}
+	}
+	slices.SortFunc(p.all, func(a, b *machine) int { return cmp.Compare(a.Name, b.Name) })
+	p.rules.Zones = p.equalZones()
 }
 
 // pack returns a layout made without regard to traffic, or says why there is none.

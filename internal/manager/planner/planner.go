@@ -46,6 +46,8 @@ type Controls struct {
 	// Rollout is as Frozen, except that a layout made without traffic is replaced:
 	// it may be unable to carry the load until the rollout ends.
 	Rollout bool
+	// Evacuating is as Rollout. It is set while a zone's machines are kept idle, so that their CPU says nothing of the layout.
+	Evacuating bool
 	// Apart lists pairs of modules, by name, that may not share a process.
 	Apart [][2]string
 	// Lease is how long a machine that is left out may go on running modules, which
@@ -195,7 +197,7 @@ func (p *Planner) Step(now clock.Time, machines []Machine, controls Controls) (c
 	p.advance()
 	p.noteHolders()
 	p.noteCopies()
-	if p.controls.Frozen || p.controls.Rollout || p.migration.cause != none || !p.live {
+	if p.controls.Frozen || p.controls.Rollout || p.controls.Evacuating || p.migration.cause != none || !p.live {
 		p.disturbedAt = now
 	}
 	p.judgeReadiness()

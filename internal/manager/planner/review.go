@@ -45,6 +45,8 @@ type review struct {
 	provisional bool
 	// chosenFor is the mix that the layout was chosen for.
 	chosenFor []float64
+	// spread is set once the layout has been spread over the zones of the present machines.
+	spread bool
 	// deadEnds counts the searches in a row whose layout could not be reached.
 	deadEnds int
 
@@ -96,9 +98,17 @@ func (p *Planner) reviewPeriodically() {
 	// The others are not rearranged around machines that are expected back, unless
 	// the layout is failing: it may be the reason for their silence.
 	const tolerableAbsence = 0.02
-	waiting := float64(p.expected) > tolerableAbsence*float64(len(p.members)) && p.informed && p.overload() == 0
-	if why := p.replanReason(); why != "" && p.live && p.problem == nil && p.migration.cause == none && len(p.members) > 1 && !waiting {
-		p.consider(why, min(elapsed, 2*profile.Period).Seconds())
+	absent := float64(p.expected) > tolerableAbsence*float64(len(p.members))
+	if !p.live || p.problem != nil || p.migration.cause != none || len(p.members) <= 1 {
+		return
+	}
+	why := p.replanReason()
+	if why == "" || why != zoneLost && absent && p.informed && p.overload() == 0 {
+		return
+	}
+	p.consider(why, min(elapsed, 2*profile.Period).Seconds())
+	if why == lasting && !r.spread && !absent && !p.zoneIsLost() && p.migration.cause == none && p.overload() == 0 {
+		p.respread()
 	}
 }
 
@@ -108,6 +118,7 @@ type replanReason string
 const (
 	firstTraffic replanReason = "first traffic"
 	secondLook   replanReason = "costs measured again"
+	zoneLost     replanReason = "a zone is lost"
 	lasting      replanReason = "the saving has lasted"
 )
 
@@ -118,8 +129,10 @@ func (p *Planner) replanReason() replanReason {
 		return ""
 	case !p.informed && p.profile.Informed():
 		return firstTraffic
+	case p.zoneIsLost() && (p.overload() > 0 || p.outOfRoom()):
+		return zoneLost
 	// What a burst does to the costs says nothing about the layout to keep.
-	case p.controls.Rollout, p.profile.InBurst() && p.overload() == 0:
+	case p.controls.Rollout, p.controls.Evacuating, p.profile.InBurst() && p.overload() == 0:
 		return ""
 	case !p.review.provisional:
 		return lasting
@@ -133,7 +146,7 @@ func (p *Planner) consider(why replanReason, seconds float64) {
 	r, o := &p.review, &p.review.offer
 	model, current := p.model(), p.wanted()
 	score := model.Score(current) / model.RequestCPU()
-	if why != lasting || r.searchDue(p.now, model.Shares(), score) {
+	if why == firstTraffic || why == secondLook || r.searchDue(p.now, model.Shares(), score) {
 		var rest func()
 		if why == lasting && p.overload() == 0 && (r.shares == nil || !differ(model.Shares(), r.shares)) {
 			rest = p.controls.Rest
@@ -157,6 +170,8 @@ func (p *Planner) consider(why replanReason, seconds float64) {
 	case share == 0:
 	case why == firstTraffic:
 		accept = o.gain > 0
+	case why == zoneLost:
+		accept = o.gain >= minGain
 	case why == secondLook:
 		accept = o.paysWithin(quickPayback, len(p.members))
 		if !p.steady(model, current) || o.savesCalls(model, current) {
@@ -173,6 +188,7 @@ func (p *Planner) consider(why replanReason, seconds float64) {
 		p.note("regrouping to gain %.0f%% at a price of %.0f machine-seconds (%s; the busiest kind has %.2f times the mean CPU; %.0f%% of requests fail; a call costs %.0f µs)",
 			100*o.gain, o.price, why, p.busiest(current), 100*p.overload(), model.Traffic.Call)
 		p.adopt(o.wants, regroup, share)
+		p.migration.urgent = why == zoneLost
 	}
 	if accept || why == firstTraffic {
 		p.expectSpeeds()

@@ -136,7 +136,7 @@ func (p *Planner) weigh(earlier *routing) *control.Routes {
 
 	routes := &control.Routes{Delays: delays(r.flows, use)}
 	for i, node := range r.traffic.Nodes {
-		if node.Method == control.Handler || node.Keyed || node.Echo || p.isolated.Has(node.Module) {
+		if node.Method == control.Handler || node.Keyed || node.Echo {
 			continue
 		}
 		if shares := p.shares(node.Module, model.Targets(r.flows, i)); len(shares) > 0 {

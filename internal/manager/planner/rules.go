@@ -30,6 +30,7 @@ func cores(m control.Machine) float64 {
 
 // deriveRules works out the constraints from the program, fleet and controls.
 func (p *Planner) deriveRules() {
+	p.rules.Zones = p.equalZones()
 	size := len(p.present) + p.expected
 	for m, declared := range p.program.Modules {
 		limit := size

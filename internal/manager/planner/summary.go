@@ -30,6 +30,8 @@ type Summary struct {
 	Measuring bool `json:"measuring,omitempty"`
 	// Problem says why the constraints cannot be met.
 	Problem string `json:"problem,omitempty"`
+	// ZoneLoss is nil unless the fleet has several zones.
+	ZoneLoss *ZoneLoss `json:"zone_loss,omitempty"`
 }
 
 // ShapeSummary describes one set of modules that share a process.
@@ -64,6 +66,7 @@ type EdgeSummary struct {
 // Summary describes placement as of the last Step.
 func (p *Planner) Summary() Summary {
 	s := Summary{Shapes: p.shapeSummaries(), Starts: p.starts, Pending: p.pending(p.rules.Everything())}
+	s.ZoneLoss = p.zoneLoss()
 	s.Measuring = !p.placed && !p.unsized.Empty()
 	if p.problem != nil {
 		s.Problem = p.problem.Error()

@@ -70,6 +70,8 @@ type Layout []Kind
 type Rules struct {
 	Modules []Module
 	Classes []Class
+	// Zones is the number of equal parts into which each kind should divide. Below 2 it asks for nothing.
+	Zones int
 }
 
 // Machines returns the size of the fleet.

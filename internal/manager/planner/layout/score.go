@@ -43,6 +43,11 @@ const (
 	// kindCost is for each kind: all callers connect to a few of its processes, and the
 	// more links there are, the fewer messages share a packet.
 	kindCost = 0.015
+	// strayCost is for a whole fleet of machines that are left over when their kinds are divided among the zones. Calls to
+	// such a machine cross zones, and its zone's loss takes more than a fair part of its kind.
+	strayCost = 8
+	// sparseCost is for each module with too few replicas for every zone to have one.
+	sparseCost = 0.3
 )
 
 // Overhead returns what the layout last given to Cost adds in risk and in
@@ -59,6 +64,9 @@ func (m *Model) Overhead() float64 {
 		if replicas == 1 && module.Limit > 1 {
 			total += lone
 		}
+		if !m.tight && replicas < min(m.Rules.Zones, module.Limit) {
+			total += sparseCost
+		}
 		// Without traffic there is no load to weigh against having fewer replicas.
 		if module.Keyed && len(m.nodes) > 0 {
 			keyed.Add(i)
@@ -72,7 +80,17 @@ func (m *Model) Overhead() float64 {
 			total += ownerCost * float64(kind.Count)
 		}
 	}
-	return total
+	return total + strayCost*m.strays()/m.machines
+}
+
+// strays returns how many machines are beyond their zones' shares of their kinds.
+func (m *Model) strays() (machines float64) {
+	zones := m.Rules.Zones
+	for k := 0; zones > 1 && k < len(m.layout); k++ {
+		over := m.layout[k].Count % zones
+		machines += float64(over*(zones-over)) / float64(zones)
+	}
+	return machines
 }
 
 // Imbalance returns the cost of busy kinds, after Spread. The busiest machine

@@ -37,6 +37,8 @@ func Assign(rules *layout.Rules, machines []*Machine, target layout.Layout) []la
 			for m := range from.Modules.And(to.Modules).All() {
 				if rules.Modules[m].Limit == 1 {
 					cost -= 1e3 // it cannot move without a gap
+				} else if rules.Modules[m].Limit <= rules.Zones {
+					cost -= 1e2 // it cannot move without leaving a zone for a while
 				}
 			}
 			pairings = append(pairings, pairing{g, k, cost})
@@ -52,7 +54,7 @@ func Assign(rules *layout.Rules, machines []*Machine, target layout.Layout) []la
 		groups[p.group] = groups[p.group][n:]
 		open[p.kind].Count -= n
 	}
-	spreadZones(rules, machines, wants)
+	SpreadZones(rules, machines, wants)
 	return wants
 }
 
@@ -69,33 +71,6 @@ func acrossZones(machines []*Machine) []int {
 	return order
 }
 
-// spreadZones swaps the kinds of machines for as long as that leaves fewer modules
-// with several replicas all in one zone. One of each pair must be changing anyway.
-func spreadZones(rules *layout.Rules, machines []*Machine, wants []layout.Set) {
-	const maxTrials = 2000
-	confined, trials := confinedModules(machines, wants), 0
-	for i := 0; i < len(machines) && !confined.Empty(); i++ {
-		if wants[i] == machines[i].Want || wants[i].And(confined).Empty() {
-			continue
-		}
-		for j := range machines {
-			if machines[j].Zone == machines[i].Zone || machines[j].Class != machines[i].Class ||
-				Pinned(rules, machines[i], wants[i]) || Pinned(rules, machines[j], wants[j]) {
-				continue
-			}
-			if trials++; trials > maxTrials {
-				return
-			}
-			wants[i], wants[j] = wants[j], wants[i]
-			if after := confinedModules(machines, wants); after.Len() < confined.Len() {
-				confined = after
-				break
-			}
-			wants[i], wants[j] = wants[j], wants[i]
-		}
-	}
-}
-
 // Pinned reports whether a machine is to keep a module that allows one replica.
 func Pinned(rules *layout.Rules, m *Machine, want layout.Set) bool {
 	for module := range m.Want.And(want).All() {
@@ -104,19 +79,4 @@ func Pinned(rules *layout.Rules, m *Machine, want layout.Set) bool {
 		}
 	}
 	return false
-}
-
-// confinedModules returns the modules with several replicas, all in one zone.
-func confinedModules(machines []*Machine, wants []layout.Set) layout.Set {
-	zones := map[string]layout.Set{}
-	var once, twice layout.Set
-	for i, m := range machines {
-		zones[m.Zone] = zones[m.Zone].Or(wants[i])
-		twice, once = twice.Or(once.And(wants[i])), once.Or(wants[i])
-	}
-	var inOne, inTwo layout.Set
-	for _, modules := range zones {
-		inTwo, inOne = inTwo.Or(inOne.And(modules)), inOne.Or(modules)
-	}
-	return twice.Minus(inTwo)
 }
