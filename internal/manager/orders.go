@@ -39,6 +39,7 @@ type dispatch struct {
 	directory    *route.Directory
 	spread       binaryDistribution
 	replacements replace.Scheduler
+	restarting   map[int]time.Time
 }
 
 func (d *dispatcher) pass() time.Duration {
@@ -105,6 +106,7 @@ func (d *dispatcher) prepare(state *rollout.State, placers []*placer, snapshot f
 			}
 			v.replacements.LongestRequest = release.Program.LongestTimeout()
 			v.common = control.VersionOrders{Version: staged.Version, Release: release, Data: &schema.Policy{}}
+			d.resumeRestarts(v)
 		}
 		policy := state.Data.Policy(staged.Version)
 		if !policy.Equal(*v.common.Data) {
@@ -124,6 +126,9 @@ func (d *dispatcher) prepare(state *rollout.State, placers []*placer, snapshot f
 		d.replaceSick(v, snapshot.Nodes)
 		v.directory.Locate(sites)
 		v.directory.Update(v.plan, staged.Stage, reachable(release, snapshot.Nodes))
+		if staged.Version == state.Serving.Version {
+			d.logRestarts(v)
+		}
 		v.spread.update(time.Now(), staged.Version, snapshot.Nodes, managers)
 		versions[staged.Version], ready = v, append(ready, v)
 	}

@@ -2,11 +2,8 @@ package manager_test
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"testing"
-
-	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 // stopOnlyReplica stops the only node that can run a module. The result says whether a node is told to await that module.
@@ -50,10 +47,6 @@ func TestANewLeaderAwaitsTheModuleOfARestartingNode(t *testing.T) {
 		c := startCluster(t, 3, 1, 10*shortLease)
 		awaits := c.stopOnlyReplica()
 		c.stopLeader()
-		var wrong error
-		if !awaits(c.addPuppet("late")) {
-			wrong = errors.New("calls to the module no longer wait for it")
-		}
-		knownbug.Expect(t, "new-leader-forgets-restarting-node", wrong)
+		c.equal(awaits(c.addPuppet("late")), true)
 	})
 }

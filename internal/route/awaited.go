@@ -87,6 +87,24 @@ func (d *Directory) await(plan control.Plan, machines []Machine) (awaited, stopp
 	return awaited, stopping
 }
 
+// Restarts returns the modules whose last replicas were on nodes that were told to stop, and since when each has been absent.
+func (d *Directory) Restarts() map[int]time.Time {
+	restarts := map[int]time.Time{}
+	for module, a := range d.absences {
+		if a.restarts && !a.failed {
+			restarts[module] = a.since
+		}
+	}
+	return restarts
+}
+
+// AwaitRestarts carries on from another directory's Restarts.
+func (d *Directory) AwaitRestarts(restarts map[int]time.Time) {
+	for module, since := range restarts {
+		d.absences[module] = absence{since: since, restarts: true}
+	}
+}
+
 // lacksModule reports whether some module has no replica among a machine's peers.
 func (d *Directory) lacksModule(peers *control.Peers) bool {
 	listed := make([]bool, len(d.program.Modules))
