@@ -16,12 +16,14 @@ import (
 
 const (
 	// A zone is lossy once its median machine loses lossyFrom of its packets, and standsOut times
-	// as many as that of any other zone. It stays so until that falls below lossyUntil.
+	// as many as that of any other zone. It stays so while it stands out, and loses lossyUntil.
 	lossyFrom, lossyUntil, standsOut = 0.004, 0.001, 2
 	// A lossy zone is evacuated if the others would then use under roomyCPU. Work goes back
 	// to a zone at once if they use over fullCPU, and no zone is then evacuated for retryAfter.
 	roomyCPU, fullCPU = 0.85, 0.95
 	retryAfter        = time.Minute
+	// fewMachines is the part of a fleet that may be overloaded for reasons of its own.
+	fewMachines = 0.02
 	// A zone gets no work for warmTime after its modules have started, in which links to it are dialled. Its share then
 	// rises to the whole over rampTime. Modules that have not started after startTime are not waited for.
 	warmTime, rampTime, startTime = 4 * time.Second, 16 * time.Second, time.Minute
@@ -36,6 +38,8 @@ type Machine struct {
 	Loss [2]float64
 	// Ready says that it runs all its modules of the serving version, and can reach the rest.
 	Ready bool
+	// Overloaded says that requests leave it no CPU.
+	Overloaded bool
 }
 
 // Plan says what to withhold. The zero value withholds nothing.
@@ -90,7 +94,7 @@ func (c *Controller) Step(now clock.Time, machines []Machine, drained []string) 
 	if _, after := c.cpuWithout(c.lossy); c.lossy != "" && (c.lossy == c.resting || after < roomyCPU && now >= c.retryAt) {
 		c.rest(now, c.lossy)
 	}
-	if others, _ := c.cpuWithout(c.resting); c.resting != "" && others > fullCPU {
+	if others, _ := c.cpuWithout(c.resting); c.resting != "" && (others > fullCPU || c.overloadedWithout(c.resting)) {
 		c.resting, c.retryAt = "", now.Add(retryAfter)
 	}
 	if c.resting != "" {
@@ -145,27 +149,39 @@ func (c *Controller) cpuWithout(zone string) (now, after float64) {
 	return used / cores, (used + moved) / cores
 }
 
+// overloadedWithout reports whether more than a few machines of the other zones are overloaded. One
+// kind of machine can be while the mean is low, if the zone has more than its share of that kind.
+func (c *Controller) overloadedWithout(zone string) bool {
+	var all, overloaded float64
+	for name, machines := range c.zones {
+		for _, m := range machines {
+			all++
+			if m.Overloaded && name != zone {
+				overloaded++
+			}
+		}
+	}
+	return overloaded > fewMachines*all
+}
+
 // findLossy returns the zone that loses packets, or "". The others lose those that they exchange with it, which are few.
 // A median leaves a single lossy machine to the balancer.
-func (c *Controller) findLossy() (lossy string) {
+func (c *Controller) findLossy() string {
 	for kind := range len(Machine{}.Loss) {
 		var worst string
 		var most, second float64
 		for zone, machines := range c.zones {
 			loss := medianLoss(machines, kind)
-			if zone == c.lossy && loss >= lossyUntil && lossy == "" {
-				lossy = zone
-			}
 			if loss > most {
 				worst = zone
 			}
 			most, second = max(most, loss), max(second, min(most, loss))
 		}
-		if len(c.zones) > 1 && most >= max(lossyFrom, standsOut*second) {
+		if len(c.zones) > 1 && most >= standsOut*second && (most >= lossyFrom || worst == c.lossy && most >= lossyUntil) {
 			return worst
 		}
 	}
-	return lossy
+	return ""
 }
 
 func medianLoss(machines []Machine, kind int) float64 {

@@ -68,6 +68,7 @@ func TestAZoneReturnsGraduallyOnceItsModulesHaveStarted(t *testing.T) {
 func TestAZoneReturnsAtOnceIfItIsNeeded(t *testing.T) {
 	for _, need := range []func(*world){
 		func(w *world) { w.lose("b") },
+		func(w *world) { w.zones["b"].Overloaded = true },
 		func(w *world) { w.zones["b"].CPU, w.zones["c"].CPU = 1, 0.95 },
 	} {
 		w := newWorld(t, 0.5, "a", "b", "c")
@@ -87,6 +88,14 @@ func TestALossyZoneIsEvacuatedUntilItsLossHasEnded(t *testing.T) {
 	w.after(600, "a", 1)
 	w.zones["a"].Loss[1] = 0
 	w.after(12, "a", 0.5)
+}
+
+func TestALossThatEveryZoneHasKeepsNoneEvacuated(t *testing.T) {
+	w := newWorld(t, 0.5, "a", "b", "c")
+	w.zones["a"].Loss[1], w.zones["b"].Loss[1], w.zones["c"].Loss[1] = 0.02, 0.003, 0.003
+	w.after(1, "a", 1)
+	w.zones["a"].Loss[1] = 0.004
+	w.after(20, "a", 0)
 }
 
 func TestALossyZoneKeepsItsWorkIfThereIsNoBetterPlace(t *testing.T) {

@@ -171,7 +171,7 @@ func (p *Planner) consider(why replanReason, seconds float64) {
 	case why == firstTraffic:
 		accept = o.gain > 0
 	case why == zoneLost:
-		accept = o.gain >= minGain
+		accept = o.gain >= minGain && o.paysWithin(usualHorizon, len(p.members))
 	case why == secondLook:
 		accept = o.paysWithin(quickPayback, len(p.members))
 		if !p.steady(model, current) || o.savesCalls(model, current) {
@@ -193,7 +193,7 @@ func (p *Planner) consider(why replanReason, seconds float64) {
 	if accept || why == firstTraffic {
 		p.expectSpeeds()
 	}
-	if why != lasting {
+	if why == firstTraffic || why == secondLook {
 		p.informed, r.provisional = true, why == firstTraffic && accept
 		p.revision++
 	}
