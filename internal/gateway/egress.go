@@ -95,7 +95,8 @@ func (g *Gateway) checkEgress(now clock.Time) {
 	backlog := overload.Backlog{Late: g.lateness(now), Busy: e.busy}
 	backlog.Saturated = (e.tight || backlog.Late > overload.LeastBacklog/2) && g.saturated(now)
 	g.mu.Lock()
-	throttle := g.gate.NoteBacklog(now, backlog)
+	// A proxy would take a gateway that turns its connections away for dead, and add its load to the others'.
+	throttle := g.gate.NoteBacklog(now, backlog) && len(g.config.Proxies) == 0
 	e.hurried, e.tight = g.gate.Hurried(now), g.gate.Tight()
 	g.mu.Unlock()
 	if !throttle && e.timer == nil {
