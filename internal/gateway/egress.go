@@ -95,14 +95,15 @@ func (g *Gateway) checkEgress(now clock.Time) {
 	backlog := overload.Backlog{Late: g.lateness(now), Busy: e.busy}
 	backlog.Saturated = (e.tight || backlog.Late > overload.LeastBacklog/2) && g.saturated(now)
 	g.mu.Lock()
-	// A proxy would take a gateway that turns its connections away for dead, and add its load to the others'.
-	throttle := g.gate.NoteBacklog(now, backlog) && len(g.config.Proxies) == 0
+	connections := g.gate.NoteBacklog(now, backlog)
 	e.hurried, e.tight = g.gate.Hurried(now), g.gate.Tight()
 	g.mu.Unlock()
+	// A proxy would take a gateway that turns its connections away for dead, and add its load to the others'.
+	throttle := connections != overload.Accept && len(g.config.Proxies) == 0
 	if !throttle && e.timer == nil {
 		return
 	}
-	g.config.Throttle(throttle)
+	g.config.Throttle(connections)
 	if e.timer != nil {
 		e.timer.Stop()
 		e.timer = nil

@@ -4,12 +4,15 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/cores"
+	"github.com/placewell/placewell/internal/cluster/lease"
+	"github.com/placewell/placewell/internal/gateway/overload"
 )
 
 func TestUnacknowledgedResponsesRefuseRequestsAndThrottleConnections(t *testing.T) {
@@ -27,7 +30,7 @@ func TestUnacknowledgedResponsesRefuseRequestsAndThrottleConnections(t *testing.
 			synctest.Test(t, func(t *testing.T) {
 				r := newRig(t, napping)
 				var throttled atomic.Bool
-				r.config.Throttle = throttled.Store
+				r.config.Throttle = func(c overload.Connections) { throttled.Store(c != overload.Accept) }
 				var ticks cores.Ticks
 				r.readCores = func() cores.Ticks {
 					ticks.Idle, ticks.All = ticks.Idle+c.idle, ticks.All+10
@@ -61,6 +64,39 @@ func TestUnacknowledgedResponsesRefuseRequestsAndThrottleConnections(t *testing.
 				}
 				r.expect(r.post("/only", ""), http.StatusOK, "done")
 			})
+		})
+	}
+}
+
+// Their packets would otherwise keep the node from ever hearing of a lease.
+func TestAGatewayWithoutALeaseSlowsClientsThatSaturateIt(t *testing.T) {
+	for _, saturated := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t, napping)
+			r.SetRights(lease.Rights{})
+			var ticks cores.Ticks
+			r.readCores = func() cores.Ticks {
+				ticks.All += 10
+				return ticks
+			}
+			r.stateOf = func(*net.TCPConn) (socketState, bool) { return socketState{}, saturated }
+			var lateAttempts atomic.Int32
+			var clients sync.WaitGroup
+			for range 10 {
+				clients.Go(func() {
+					for began := time.Now(); time.Since(began) < 10*time.Second; time.Sleep(20 * time.Millisecond) {
+						r.expect(r.postWith(withConn(t.Context(), new(net.TCPConn)), "/only", ""), http.StatusServiceUnavailable, "refused")
+						if time.Since(began) > 5*time.Second {
+							lateAttempts.Add(1)
+						}
+					}
+				})
+			}
+			clients.Wait()
+			if slowed := lateAttempts.Load() <= 30; slowed != saturated {
+				t.Errorf("with saturated set to %t, 10 clients made %d attempts in 5 s", saturated, lateAttempts.Load())
+			}
+			time.Sleep(time.Minute)
 		})
 	}
 }

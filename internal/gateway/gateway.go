@@ -54,8 +54,8 @@ type Config struct {
 	MaxRequests int
 	// Changed is called when Drained may have changed. It must not block.
 	Changed func()
-	// Throttle is called with true every few milliseconds while new connections should be kept out, and then once with false.
-	Throttle func(bool)
+	// Throttle is called every few milliseconds while new connections should be kept out, and then once with Accept.
+	Throttle func(overload.Connections)
 	Logger   *slog.Logger
 	// Notices is the node's, or nil.
 	Notices *notices.Board
@@ -112,6 +112,7 @@ type Gateway struct {
 	held       time.Duration
 	closing    *time.Timer // runs when the older version is closed for good
 	gate       overload.Gate
+	unserved   *overload.Limiter // has the requests for which there is no version
 }
 
 // defaultMaxRequests leaves connections for the quarter more that all routes together may have.
@@ -125,7 +126,7 @@ func New(config Config) *Gateway {
 		config.Changed = func() {}
 	}
 	if config.Throttle == nil {
-		config.Throttle = func(bool) {}
+		config.Throttle = func(overload.Connections) {}
 	}
 	before := func(t clock.Time) bool { return config.Now() < t }
 	if config.Now == nil {
@@ -133,6 +134,7 @@ func New(config Config) *Gateway {
 	}
 	return &Gateway{
 		config: config, before: before, stateOf: stateOf, readCores: cores.Read, ledger: ledger.New(config.Store, config.Retention),
+		unserved: overload.Shut(),
 		versions: map[control.Version]*version{},
 		plain:    lifetime.SlowList{Delay: disconnectGrace}, keyed: lifetime.SlowList{Delay: slowKeyed},
 	}

@@ -66,7 +66,9 @@ func (q *request) serve() {
 		return
 	}
 	routed := q.route()
-	if routed && q.match.entry != nil && q.takeTurn() {
+	if !routed {
+		q.awaitRefusal()
+	} else if q.match.entry != nil && q.takeTurn() {
 		routed = q.route()
 	}
 	switch {

@@ -43,7 +43,23 @@ func (q *request) takeTurn() (waited bool) {
 		g.mu.Unlock()
 		return false
 	}
-	patience := overload.QueueTimeout(q.match.entry.Timeout, time.Now())
+	return q.awaitTurn(q.match.entry.Timeout)
+}
+
+// awaitRefusal returns when a request for which there is no version should be refused.
+func (q *request) awaitRefusal() {
+	g := q.gateway
+	q.limiter = g.unserved
+	g.watchEgress(q.pinned)
+	g.mu.Lock()
+	q.limiter.Enter(q.pinned, &q.ticket, overload.URL{}, &g.gate)
+	q.awaitTurn(longestHold)
+}
+
+// awaitTurn is for a request that could not enter. It releases Gateway.mu, which the caller holds.
+func (q *request) awaitTurn(timeout time.Duration) (waited bool) {
+	g, began := q.gateway, q.pinned
+	patience := overload.QueueTimeout(timeout, time.Now())
 	defer q.countWaiting(-1)
 	if !q.countWaiting(1) {
 		patience = 0
@@ -59,7 +75,7 @@ func (q *request) takeTurn() (waited bool) {
 		}
 		return false
 	}
-	drained := g.unpin(q.version, began)
+	drained := q.version != nil && g.unpin(q.version, began)
 	q.version = nil
 	g.mu.Unlock()
 	if drained {

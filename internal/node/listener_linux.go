@@ -8,11 +8,13 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/placewell/placewell/internal/gateway/overload"
 )
 
 // setPortState changes what a TCP listener does with new handshakes. Ignoring them
 // still finishes those that have begun, and refusing them resets those.
-func setPortState(listener net.Listener, state portState) error {
+func setPortState(listener net.Listener, state overload.Connections) error {
 	const flagsOffset, syn, ack = 13, 0x02, 0x10 // in the TCP header
 	filter := []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: flagsOffset},
@@ -21,12 +23,12 @@ func setPortState(listener net.Listener, state portState) error {
 		{Code: unix.BPF_RET | unix.BPF_K, K: 0},
 		{Code: unix.BPF_RET | unix.BPF_K, K: math.MaxUint32},
 	}
-	if state != ignoring {
+	if state != overload.Ignore {
 		filter = filter[len(filter)-1:]
 	}
 	defer delayAcknowledgements(listener) // listening again undoes it
 	return withDescriptor(listener, func(fd int) error {
-		if state == refusing {
+		if state == overload.Refuse {
 			// Another socket could bind the port while this one does not listen, if both allowed its reuse.
 			return errors.Join(unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 0), unix.Shutdown(fd, unix.SHUT_RD))
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/gateway/overload"
 )
 
 // ignores reports whether a new connection to the port hears nothing. One that is made is accepted.
@@ -26,7 +27,7 @@ func TestALeavingPortIgnoresNewConnections(t *testing.T) {
 	port := must.Have(ListenForClients(t.Context(), "127.0.0.1:0"))(t)
 	defer port.Close()
 	port.leave()
-	port.throttle(false)
+	port.throttle(overload.Accept)
 	if !ignores(t, port) {
 		t.Error("a new connection was answered")
 	}
@@ -35,11 +36,11 @@ func TestALeavingPortIgnoresNewConnections(t *testing.T) {
 func TestABusyPortIgnoresNewConnectionsUntilItCatchesUp(t *testing.T) {
 	port := must.Have(ListenForClients(t.Context(), "127.0.0.1:0"))(t)
 	defer port.Close()
-	port.throttle(true)
+	port.throttle(overload.Ignore)
 	if !ignores(t, port) {
 		t.Error("a new connection was answered")
 	}
-	port.throttle(false)
+	port.throttle(overload.Accept)
 	if ignores(t, port) {
 		t.Error("it ignores connections after the machine has caught up")
 	}
@@ -67,7 +68,7 @@ func TestAPortRefusesARushAndThenListensAgain(t *testing.T) {
 		return err
 	}
 	must.Eventually(t, "a rush is refused", func() bool {
-		port.throttle(true)
+		port.throttle(overload.Refuse)
 		for range rushCount {
 			if errors.Is(dial(), syscall.ECONNREFUSED) {
 				return true
@@ -75,7 +76,7 @@ func TestAPortRefusesARushAndThenListensAgain(t *testing.T) {
 		}
 		return false
 	})
-	port.throttle(false)
+	port.throttle(overload.Accept)
 	must.Eventually(t, "it listens again", func() bool { return dial() == nil })
 	must.Pass(t, <-accepted)
 }
@@ -89,12 +90,12 @@ func TestNobodyTakesAPortWhileItRefuses(t *testing.T) {
 	defer must.Have(net.Dial("tcp", address))(t).Close()
 	defer must.Have(port.Accept())(t).Close()
 
-	must.Pass(t, setPortState(port.Listener, refusing))
+	must.Pass(t, setPortState(port.Listener, overload.Refuse))
 	if other, err := net.Listen("tcp", address); err == nil {
 		other.Close()
 		t.Error("another listener took the port")
 	}
-	must.Pass(t, setPortState(port.Listener, accepting))
+	must.Pass(t, setPortState(port.Listener, overload.Accept))
 	if ignores(t, port) {
 		t.Error("it does not listen again")
 	}

@@ -5,9 +5,11 @@ package node
 import (
 	"errors"
 	"net"
+
+	"github.com/placewell/placewell/internal/gateway/overload"
 )
 
-func setPortState(net.Listener, portState) error { return errors.ErrUnsupported }
+func setPortState(net.Listener, overload.Connections) error { return errors.ErrUnsupported }
 
 func ignoredConnections(net.Listener) int { return 0 }
 

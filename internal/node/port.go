@@ -8,33 +8,20 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/placewell/placewell/internal/gateway/overload"
 )
 
 const (
-	// A port that has been throttled for longestIgnoring refuses connections for refuseTime.
-	// That begins before an ignored client sends its packet again, which it does after a second.
-	longestIgnoring, refuseTime = 800 * time.Millisecond, 1500 * time.Millisecond
+	// A port refuses connections for refuseTime at least.
+	refuseTime = 1500 * time.Millisecond
 	// The port then listens for trialTime. If no handshake has got through after handshakeTime more,
 	// while rushCount others have tried to begin, it refuses again, up to maxRefusals times in a row.
 	trialTime, handshakeTime = 150 * time.Millisecond, 300 * time.Millisecond
 	rushCount, maxRefusals   = 20, 8
 )
 
-// portState is what a port does with the first packet of a handshake.
-type portState uint8
-
-const (
-	accepting portState = iota
-	ignoring
-	refusing
-)
-
 // Port is a node's public listener. It can turn new connections away in the kernel, where that costs least.
-//
-// A connection costs more packets than a request, and HTTP/1 clients open one for each request that is late. So while the
-// machine is behind with its packets, new connections are ignored, and their clients use those that they have. That bounds
-// the packets which leases and calls wait behind. But an ignored client repeats its packet many times, and its requests
-// queue until they time out. So if the machine stays behind, the port refuses connections for a moment, which ends both.
 type Port struct {
 	net.Listener
 	// fixed says that its number was chosen. The kernel would give another to a port that stopped listening.
@@ -42,10 +29,10 @@ type Port struct {
 	accepted atomic.Int64
 
 	mu              sync.Mutex
-	state           portState
+	state           overload.Connections
 	behind, leaving bool
 	staying         bool          // in a state, for a set time
-	lasting         *time.Timer   // runs once it has been throttled for longestIgnoring
+	since           time.Time     // when it took its state
 	reopened        chan struct{} // not nil while it refuses
 }
 
@@ -83,18 +70,15 @@ func (p *Port) Accept() (net.Conn, error) {
 	}
 }
 
-// throttle is told whether the machine is behind with its packets.
-func (p *Port) throttle(behind bool) {
+// throttle is told what the gateway wants. Connections are ignored before they are refused, so that no handshake is reset.
+func (p *Port) throttle(wanted overload.Connections) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	switch {
-	case !p.fixed || behind == p.behind:
-	case behind:
-		p.lasting = time.AfterFunc(longestIgnoring, p.refuse)
-	default:
-		p.lasting.Stop()
+	p.behind = wanted != overload.Accept
+	if wanted == overload.Refuse && p.fixed && !p.leaving && !p.staying && time.Since(p.since) >= handshakeTime {
+		p.staying = true
+		go p.refuse()
 	}
-	p.behind = behind
 	p.settle()
 }
 
@@ -106,19 +90,12 @@ func (p *Port) leave() {
 	p.settle()
 }
 
-// refuse runs once the port has been throttled for longestIgnoring, so no handshake is under way that it would reset.
 func (p *Port) refuse() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !p.behind || p.leaving || p.staying {
-		return
-	}
 	slog.Warn("refusing new connections for a moment, since the machine cannot keep up with its packets")
 	p.refuseUntilClear()
 	p.settle()
-	if p.behind {
-		p.lasting.Reset(longestIgnoring)
-	}
 }
 
 // The methods below are called with mu held.
@@ -127,19 +104,16 @@ func (p *Port) refuse() {
 func (p *Port) refuseUntilClear() {
 	for range maxRefusals {
 		p.reopened = make(chan struct{})
-		p.stay(refusing, refuseTime)
-		for p.behind && !p.leaving {
-			p.stay(refusing, trialTime)
-		}
+		p.stay(overload.Refuse, refuseTime)
 		accepted, ignored := p.accepted.Load(), ignoredConnections(p.Listener)
-		p.become(accepting)
+		p.become(overload.Accept)
 		close(p.reopened)
 		p.reopened = nil
-		p.stay(accepting, trialTime)
+		p.stay(overload.Accept, trialTime)
 		if p.accepted.Load() > accepted || p.leaving {
 			return
 		}
-		p.stay(ignoring, handshakeTime)
+		p.stay(overload.Ignore, handshakeTime)
 		if p.accepted.Load() > accepted || ignoredConnections(p.Listener)-ignored < rushCount {
 			return
 		}
@@ -147,7 +121,7 @@ func (p *Port) refuseUntilClear() {
 }
 
 // stay releases mu for d.
-func (p *Port) stay(state portState, d time.Duration) {
+func (p *Port) stay(state overload.Connections, d time.Duration) {
 	p.become(state)
 	p.staying = true
 	p.mu.Unlock()
@@ -160,19 +134,19 @@ func (p *Port) settle() {
 	switch {
 	case p.staying:
 	case p.behind || p.leaving:
-		p.become(ignoring)
+		p.become(overload.Ignore)
 	default:
-		p.become(accepting)
+		p.become(overload.Accept)
 	}
 }
 
-func (p *Port) become(state portState) {
+func (p *Port) become(state overload.Connections) {
 	if state == p.state {
 		return
 	}
 	switch err := setPortState(p.Listener, state); {
 	case err == nil:
-		p.state = state
+		p.state, p.since = state, time.Now()
 	case !errors.Is(err, errors.ErrUnsupported) && !errors.Is(err, net.ErrClosed):
 		slog.Error("the public port could not change how it takes connections", "cause", err)
 	}

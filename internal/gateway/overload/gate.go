@@ -17,6 +17,8 @@ const (
 	shortBacklog = 45 * time.Millisecond
 	// A backlog that has lasted standingBacklog, or is that long, is not the wake of a short stall.
 	standingBacklog = 120 * time.Millisecond
+	// New connections are refused after longestIgnoring, which is before an ignored client sends its packet again.
+	longestIgnoring = 800 * time.Millisecond
 	// A surge is a rise in the open requests by leastSurge, and by as many as are usually served in surgeTime. A short stall leaves fewer.
 	leastSurge, surgeTime = 16, 150 * time.Millisecond
 	// A tight gateway aims for tightQueue, and gives out tightShareTime by demand. That keeps each
@@ -53,7 +55,8 @@ type Gate struct {
 	usualOpen float64
 	readAt    clock.Time
 
-	behind bool
+	behind     bool
+	caughtUpAt clock.Time // when it was last not behind, or not in a hurry
 	// standing is how much longer the machine has lately been behind than not, as of busy on the clock of Backlog.Busy.
 	standing, busy time.Duration
 	// tight says that the machine has been behind in this overload, and that its cores have been saturated since.
@@ -67,6 +70,16 @@ type Gate struct {
 	stayed                                 int           // tested clients, in this hurry
 }
 
+// Connections is what a gateway's port should do with new connections.
+type Connections uint8
+
+// An ignored client uses the connections that it has, but repeats its packet for as long as its dial lasts. A refusal ends that, but an eager client then dials again at once.
+const (
+	Accept Connections = iota
+	Ignore
+	Refuse
+)
+
 // Backlog is a reading of the machine's queue of packets.
 type Backlog struct {
 	// Late is by how much its responses are late.
@@ -77,13 +90,13 @@ type Backlog struct {
 	Saturated bool
 }
 
-// NoteBacklog takes a reading, and reports whether new connections should be throttled.
-func (g *Gate) NoteBacklog(now clock.Time, b Backlog) (throttle bool) {
+// NoteBacklog takes a reading, and says what to do with new connections.
+func (g *Gate) NoteBacklog(now clock.Time, b Backlog) Connections {
 	surge := g.surging(now)
 	g.behind = b.Saturated && (b.Late > shortBacklog || surge && b.Late > LeastBacklog && !g.Hurried(now))
 	elapsed := b.Busy - g.busy
 	if !g.behind {
-		elapsed = -elapsed
+		g.caughtUpAt, elapsed = now, -elapsed
 	}
 	g.standing, g.busy = min(max(g.standing+elapsed, 0), standingBacklog), b.Busy
 	patient := now < g.patientUntil
@@ -94,9 +107,15 @@ func (g *Gate) NoteBacklog(now clock.Time, b Backlog) (throttle bool) {
 		g.hurry(now)
 	}
 	g.tight = (g.Hurried(now) || patient) && (g.behind || g.tight && b.Saturated)
-	// Each waiter costs packets, so there is no use in connections for more than can soon be served.
-	crowded := patient && float64(g.waiting) > firstFlight+g.served.recent()
-	return g.tight && g.behind || crowded
+	switch {
+	case g.Hurried(now) && now.Sub(g.caughtUpAt) >= longestIgnoring:
+		return Refuse
+	case g.tight && g.behind:
+		return Ignore
+	case patient && float64(g.waiting) > firstFlight+g.served.recent():
+		return Ignore // Each waiter costs packets, so there is no use in connections for more than can soon be served.
+	}
+	return Accept
 }
 
 // surging reports whether the open requests are far above their usual number, and brings that up to date.
@@ -117,7 +136,7 @@ func (g *Gate) Tight() bool { return g.tight }
 
 func (g *Gate) hurry(now clock.Time) {
 	if !g.Hurried(now) {
-		g.stayed = 0
+		g.stayed, g.caughtUpAt = 0, now
 	}
 	g.hurriedAt, g.hurriedUntil = now, now.Add(hurryTime)
 }
@@ -160,6 +179,13 @@ func (g *Gate) noteStayed(now clock.Time) {
 	futile := g.refused.rateAt(now) > futileRefusals*g.served.rateAt(now)
 	if g.stayed >= noiseCount && now >= g.impatientUntil && futile {
 		g.patientUntil, g.hurriedUntil = now.Add(hurryTime), now
+	}
+}
+
+// noteExpired takes a request whose wait has run out. No reading is taken while all clients wait, so this keeps them patient.
+func (g *Gate) noteExpired(now, arrived clock.Time) {
+	if arrived < g.patientUntil {
+		g.patientUntil = now.Add(hurryTime)
 	}
 }
 

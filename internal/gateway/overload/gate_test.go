@@ -19,7 +19,7 @@ type door struct {
 // run lets requests come for d while responses are that late. Their clients leave after patience.
 func (d *door) run(span, late, patience time.Duration) (started, refused, throttled int) {
 	for end := d.now.Add(span); d.now < end; d.now = d.now.Add(10 * time.Millisecond) {
-		if d.gate.NoteBacklog(d.now, Backlog{Late: late, Busy: d.now.Sub(origin), Saturated: true}) {
+		if d.gate.NoteBacklog(d.now, Backlog{Late: late, Busy: d.now.Sub(origin), Saturated: true}) != Accept {
 			throttled++
 		}
 		t := new(Ticket)
@@ -95,6 +95,20 @@ func TestRefusingAtOnceGoesOnWhileItLeavesRoomForWork(t *testing.T) {
 	}
 }
 
+// A client that waits for answers but not between attempts would dial again at once.
+func TestOnlyImpatientClientsHaveTheirConnectionsRefused(t *testing.T) {
+	for patience, want := range map[time.Duration]Connections{time.Second: Refuse, 4 * time.Second: Ignore} {
+		d := door{now: origin}
+		backlog := Backlog{Late: 200 * time.Millisecond, Saturated: true}
+		d.run(500*time.Millisecond, backlog.Late, patience)
+		early := d.gate.NoteBacklog(d.now, backlog)
+		d.run(5*time.Second, backlog.Late, patience)
+		if late := d.gate.NoteBacklog(d.now, backlog); early != Ignore || late != want {
+			t.Errorf("with a patience of %v, connections got %d and then %d", patience, early, late)
+		}
+	}
+}
+
 func TestASurgeIsMetAtTheFirstLateness(t *testing.T) {
 	for name, c := range map[string]struct {
 		requests int
@@ -112,7 +126,7 @@ func TestASurgeIsMetAtTheFirstLateness(t *testing.T) {
 			d.limiter.Enter(d.now, new(Ticket), URL{}, &d.gate)
 		}
 		c.backlog.Busy = d.now.Sub(origin)
-		if throttled := d.gate.NoteBacklog(d.now, c.backlog); throttled != c.hurried || d.gate.Hurried(d.now) != c.hurried {
+		if throttled := d.gate.NoteBacklog(d.now, c.backlog) != Accept; throttled != c.hurried || d.gate.Hurried(d.now) != c.hurried {
 			t.Errorf("after %s, throttling is %t and hurry is %t", name, throttled, d.gate.Hurried(d.now))
 		}
 	}

@@ -41,6 +41,10 @@ type Limiter struct {
 	reading  Reading
 }
 
+// Shut returns a limiter for the requests that a gateway cannot serve at all. It refuses each at once, unless the
+// Gate has found that only a wait slows its clients. Their retries would then take the CPU that it needs to regain a lease.
+func Shut() *Limiter { return &Limiter{common: line{shut: true}} }
+
 // Reading is the queueing that requests have shown.
 type Reading struct {
 	// Requests counts those that have ended, and Queued adds up their time in queues beyond

@@ -35,6 +35,7 @@ type line struct {
 	gate    *Gate // nil until its first request
 	left    meter // of the clients that leave while there is a limit
 	waiting waiters
+	shut    bool // it admits nothing
 	// Shedding lasts while anyone waits, and at least until shedsUntil, since in a
 	// slight overload the line often empties by chance.
 	shedding   bool
@@ -76,13 +77,13 @@ func (l *line) join(now clock.Time, t *Ticket, w waiter) time.Duration {
 		t.testedUntil = now.Add(test)
 		return test
 	}
-	if w.expires == now {
+	if w.expires == now || l.shut && now >= l.gate.patientUntil {
 		l.shed(now)
 		return 0
 	}
 	t.waiter = new(w)
 	l.waiting.add(t)
-	if l.window.guesses() {
+	if l.window.guesses() && !l.shut {
 		l.window.until = min(l.window.until, w.expires) // a guess refuses nobody
 		return l.window.until.Sub(now)
 	}
@@ -108,6 +109,7 @@ func (l *line) review(now clock.Time, t *Ticket) time.Duration {
 	case t.waiter == nil:
 		return 0
 	case expired:
+		l.gate.noteExpired(now, t.arrived)
 		l.refuse(now, t)
 		return 0
 	}
@@ -209,7 +211,7 @@ func (l *line) limit(now clock.Time) float64 {
 }
 
 func (l *line) open(now clock.Time) bool {
-	return !l.limited(now) || now >= l.restsUntil && l.inFlight(now) < l.limit(now)
+	return !l.shut && (!l.limited(now) || now >= l.restsUntil && l.inFlight(now) < l.limit(now))
 }
 
 func (l *line) inFlight(now clock.Time) float64 { return float64(l.flight.count(now, l.window.work)) }
