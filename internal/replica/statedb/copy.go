@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/placewell/placewell/internal/base/field"
 	"github.com/placewell/placewell/internal/replica/consensus"
@@ -24,7 +25,8 @@ const (
 	magic     = "placewell state 1\n"
 	chunkSize = 64 << 10
 	maxChunk  = 64 << 20 // so also the limit on one key and its value
-	tableSize = 64 << 20
+	// A copy is staged as tables of tableSize, whose rows wait in memory.
+	tableSize, tablesAtOnce = 32 << 20, 3
 )
 
 // View is the state at one moment. It must be closed.
@@ -122,54 +124,65 @@ func ReadCopy(r io.Reader, each func(key, value []byte) error) (at consensus.Che
 type Staged struct {
 	Checkpoint consensus.Checkpoint // of the copy
 
-	db     *DB
-	paths  []string
-	writer *sstable.Writer
+	db    *DB
+	paths []string
+	// rows holds those of the next table. Writing a table takes longer than reading its rows, so several are written at once.
+	rows    []byte
+	writing errgroup.Group
 }
 
 // Stage reads a copy to disk. If r is nil, the staged state is empty.
 func (db *DB) Stage(r io.Reader) (*Staged, error) {
 	s := &Staged{db: db}
+	s.writing.SetLimit(tablesAtOnce)
 	err := db.fs.MkdirAll(db.path(stagingDir), 0o700)
 	if err == nil && r != nil {
 		s.Checkpoint, err = ReadCopy(r, s.add)
 	}
-	if err = errors.Join(err, s.finishTable()); err != nil {
+	if err = errors.Join(err, s.finishTables()); err != nil {
 		return nil, errors.Join(err, s.Discard())
 	}
 	return s, nil
 }
 
 func (s *Staged) add(key, value []byte) error {
-	if s.writer == nil {
-		path := s.db.path(stagingDir, fmt.Sprint(len(s.paths)))
-		file, err := s.db.fs.Create(path, vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return err
-		}
-		// Syncing as it goes keeps one huge sync from stalling the log's.
-		file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 1 << 20})
-		s.paths = append(s.paths, path)
-		s.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.db.options.MakeWriterOptions(6, s.db.TableFormat()))
+	if s.rows = field.AppendBytes(field.AppendBytes(s.rows, key), value); len(s.rows) >= tableSize {
+		s.startTable(make([]byte, 0, tableSize+chunkSize))
 	}
-	if err := s.writer.Set(key, value); err != nil || s.writer.Raw().EstimatedSize() < tableSize {
-		return err
-	}
-	return s.finishTable()
+	return nil
 }
 
-func (s *Staged) finishTable() error {
-	writer := s.writer
-	if s.writer = nil; writer == nil {
-		return nil
+func (s *Staged) startTable(next []byte) {
+	path, rows := s.db.path(stagingDir, fmt.Sprint(len(s.paths))), s.rows
+	s.paths, s.rows = append(s.paths, path), next
+	s.writing.Go(func() error { return s.db.writeTable(path, rows) })
+}
+
+func (s *Staged) finishTables() error {
+	if len(s.rows) > 0 {
+		s.startTable(nil)
 	}
-	return writer.Close()
+	return s.writing.Wait()
+}
+
+func (db *DB) writeTable(path string, rows []byte) error {
+	file, err := db.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	// Syncing as it goes keeps one huge sync from stalling the log's.
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 1 << 20})
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), db.options.MakeWriterOptions(6, db.TableFormat()))
+	for in := field.Read(rows); in.More() && err == nil; {
+		err = writer.Set(in.Bytes(), in.Bytes())
+	}
+	return errors.Join(err, writer.Close())
 }
 
 // Install replaces the whole state with the staged one, as of the given
 // checkpoint. It is durable when it returns, and a crash leaves one or the other.
 func (s *Staged) Install(at consensus.Checkpoint) error {
-	if err := errors.Join(s.add(checkpointKey, encodeCheckpoint(at)), s.finishTable()); err != nil {
+	if err := errors.Join(s.add(checkpointKey, encodeCheckpoint(at)), s.finishTables()); err != nil {
 		return err
 	}
 	_, err := s.db.IngestAndExcise(context.Background(), s.paths, nil, nil, everyKey)

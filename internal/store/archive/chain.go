@@ -12,12 +12,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/placewell/placewell/internal/base/field"
-	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/base/pace"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
@@ -32,7 +31,7 @@ const (
 const (
 	// transfers is how many objects of one chain are fetched or deleted at once.
 	transfers = 8
-	// A base rests uploadRest times as long as each file took, so that it leaves the disk and the link to requests.
+	// A base rests uploadRest times as long as it works, so that it leaves the cores, the disk and the link to requests.
 	uploadRest = 3
 )
 
@@ -123,12 +122,8 @@ func (a *Archive) PutBase(ctx context.Context, chain string, b Base, dir string)
 	slices.Sort(present)
 	hashes := map[string]string{}
 	for _, entry := range entries {
-		began := time.Now()
 		if hashes[entry.Name()], err = a.putFile(ctx, chain, filepath.Join(dir, entry.Name()), present); err != nil {
 			return err
-		}
-		if !sleep.For(ctx, uploadRest*time.Since(began)) {
-			return ctx.Err()
 		}
 	}
 	manifest, _ := json.Marshal(hashes) // Strings always encode.
@@ -142,12 +137,26 @@ func (a *Archive) putFile(ctx context.Context, chain, path string, present []str
 	}
 	defer file.Close()
 	digest := sha256.New()
-	size, err := io.Copy(digest, file)
+	size, err := io.Copy(digest, &gentleReader{ctx: ctx, from: file})
 	hash = hex.EncodeToString(digest.Sum(nil))
 	if _, has := slices.BinarySearch(present, chain+filesFolder+hash); has || err != nil {
 		return hash, err
 	}
-	return hash, a.upload(ctx, chain+filesFolder+hash, io.NewSectionReader(file, 0, size), size)
+	return hash, a.upload(ctx, chain+filesFolder+hash, &gentleReader{ctx: ctx, from: io.NewSectionReader(file, 0, size)}, size)
+}
+
+// A gentleReader makes the work that it feeds rest between short stints.
+type gentleReader struct {
+	ctx    context.Context
+	from   io.Reader
+	rester pace.Rester
+}
+
+func (r *gentleReader) Read(p []byte) (int, error) {
+	if r.rester.Rest(uploadRest); r.ctx.Err() != nil {
+		return 0, r.ctx.Err()
+	}
+	return r.from.Read(p)
 }
 
 // filesOf returns the hashes of a base's files, by their names.

@@ -15,6 +15,9 @@ import (
 	"github.com/placewell/placewell/internal/base/durable"
 )
 
+// syncEvery keeps one huge sync from stalling the log's, if the two share a disk or a link.
+const syncEvery = 1 << 20
+
 // A directory keeps each object as a file.
 type directory string
 
@@ -28,7 +31,12 @@ func (d directory) put(_ context.Context, name string, content io.Reader, _ int6
 		return err
 	}
 	defer func() { _ = file.Cleanup() }() // The error that matters is the write's.
-	if _, err := io.Copy(file, content); err != nil {
+	for err == nil {
+		if _, err = io.CopyN(file, content, syncEvery); err == nil {
+			err = file.Sync()
+		}
+	}
+	if !errors.Is(err, io.EOF) {
 		return err
 	}
 	if err := file.CloseAtomicallyReplace(); err != nil {

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/minio/minio-go/v7"
@@ -43,6 +44,7 @@ func Start(t testing.TB) (kv.BackupTarget, *os.Process) {
 		fmt.Sprint("-master.port=", first), fmt.Sprint("-volume.port=", first+1), fmt.Sprint("-filer.port=", first+2), fmt.Sprint("-s3.port=", first+3),
 		"-s3", "-s3.config=s3.json", "-s3.localSocket=s3.sock", "-s3.port.iceberg=0")
 	server.Dir, server.Env = dir, []string{"HOME=" + dir, "TMPDIR=" + dir}
+	server.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	must.Pass(t, server.Start())
 	t.Cleanup(func() {
 		must.Pass(t, server.Process.Kill())
