@@ -55,6 +55,7 @@ Exit status: 0 no promise was broken; 1 one was; 2 no verdict; 3 the generator f
 	f.StringVar(&r.History, "history", "", "write each attempt to this `file`")
 	f.IntVar(&r.Managers, "managers", 5, "manager replicas")
 	f.IntVar(&r.Shards, "shards", 1, "shards of the embedded store, of three replicas each")
+	f.StringVar(&r.FromBackup, "from-backup", "", "start with the store that this backup `file` holds")
 	f.IntVar(&r.Zones, "zones", 0, zonesUsage)
 	f.StringArrayVar(&r.Postgres, "postgres", nil, "keep a shard in the PostgreSQL at this `URL` (repeatable)")
 	f.BoolVar(&r.PostgresNoFailover, "postgres-no-failover", false, "accept such a database without a synchronous standby")

@@ -47,7 +47,7 @@ func buildAndEnter() error {
 	for name, pkg := range map[string]string{
 		"placewell": "./cmd/placewell", "old": unruly, "both": unruly, "new": unruly, "sickly": "./testdata/sickly", "bulky": "./testdata/bulky",
 		"nophone": unruly, "rebuilt": unruly, "moody": moody, "renamed": moody, "moved": moody, "resumable": moody, "split": moody,
-		"carrier": "./testdata/carrier",
+		"carrier": "./testdata/carrier", "expiring": unruly,
 	} {
 		build := exec.Command("go", "build", "-ldflags=-w -X main.shape="+name, "-o", filepath.Join(dir, name), pkg)
 		if name == "placewell" {

@@ -30,6 +30,8 @@ type Local struct {
 	Zones              int
 	Postgres           []string
 	PostgresNoFailover bool
+	// FromBackup, if set, is a backup of a store, which is restored before the first deploy.
+	FromBackup string
 	// ManagerFlags go to every manager.
 	ManagerFlags []string
 	Profile      operator.Profile
@@ -105,6 +107,12 @@ func (l *Local) start(ctx context.Context) (_ *stage, err error) {
 			s.cluster.Close()
 		}
 	}()
+	if l.FromBackup != "" {
+		s.say("Restoring %s", l.FromBackup)
+		if _, err := s.cluster.Run(ctx, "restore", "store", l.FromBackup); err != nil {
+			return nil, err
+		}
+	}
 	s.operator = &operator.Operator{Run: s.cluster.Run, Binaries: l.binaries(), Say: s.say, Profile: l.Profile}
 	s.client, s.timeline.FirstVersion, err = deployFirst(ctx, s.console, s.operator, w, l.Machines, s.cluster.Gateways())
 	return s, err

@@ -125,9 +125,9 @@ func noise(size int) []byte {
 	return b
 }
 
-func fresh() kv.Key { return kv.Key{Space: "load", Name: string(noise(16))} }
+func fresh() kv.Key { return kv.Key{Space: "/load", Name: string(noise(16))} }
 
-func common() kv.Key { return kv.Key{Space: "load", Name: strconv.Itoa(mathrand.IntN(workingSet))} }
+func common() kv.Key { return kv.Key{Space: "/load", Name: strconv.Itoa(mathrand.IntN(workingSet))} }
 
 // write makes a write that has no rival, and returns its revision.
 func (l *load) write(s kv.Store, due time.Time, w kv.Write) uint64 {
@@ -158,7 +158,7 @@ func (l *load) contend(ctx context.Context) error {
 	var clients sync.WaitGroup
 	for _, s := range l.stores {
 		clients.Go(func() {
-			w := kv.Write{Key: kv.Key{Space: "load", Name: "hot"}, Value: noise(l.size), Queue: l.fair, Guess: true}
+			w := kv.Write{Key: kv.Key{Space: "/load", Name: "hot"}, Value: noise(l.size), Queue: l.fair, Guess: true}
 			for began := time.Now(); began.Before(end) && ctx.Err() == nil; {
 				r, won, err := s.Swap(ctx, w)
 				if w.If = r.Revision; won || err != nil {
@@ -181,7 +181,7 @@ func (l *load) scan(ctx context.Context) error {
 	for _, s := range l.stores[:min(l.scans, len(l.stores))] {
 		scans.Go(func() (err error) {
 			for err == nil {
-				err = s.Scan(ctx, "load", func(string, kv.Record) error { records.Add(1); return nil })
+				err = s.Scan(ctx, "/load", func(string, kv.Record) error { records.Add(1); return nil })
 			}
 			if ctx.Err() != nil {
 				return nil

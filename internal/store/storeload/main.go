@@ -24,7 +24,7 @@ type options struct {
 	workload, beside, engine, fault, cpus, profile string
 	rate, clients, size, cache, scans, shards      int
 	duration, every, trim, keep, wake              time.Duration
-	upkeep                                         string
+	upkeep, save                                   string
 	fill                                           int
 	fair, backup                                   bool
 }
@@ -39,6 +39,7 @@ func main() {
 		"embedded (three replicas) or postgres (two servers, a primary and a synchronous standby)")
 	flag.StringVar(&o.fault, "fault", "", "kill or pause the serving server half-way")
 	flag.IntVar(&o.fill, "fill", 0, "records to write before the run")
+	flag.StringVar(&o.save, "save", "", "back the filled store up to this file, as for a trial to start from")
 	flag.StringVar(&o.upkeep, "upkeep", "", "a list of add, remove, sweep and expire, done in turn to the filled records after each second report")
 	flag.DurationVar(&o.wake, "wake", 0, "how long a pause lasts; by default, to the end")
 	flag.StringVar(&o.cpus, "cpus", "", "CPUs for the whole shard, as for taskset")

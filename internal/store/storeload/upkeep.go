@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -28,7 +29,14 @@ func (l *load) fillTable(ctx context.Context) error {
 			return err
 		})
 	}
-	return filling.Wait()
+	if err := filling.Wait(); err != nil || l.save == "" {
+		return err
+	}
+	file, err := os.Create(l.save)
+	if err != nil {
+		return err
+	}
+	return errors.Join(l.stores[0].(*kv.Client).Backup(ctx, file), file.Close())
 }
 
 // An upkeep does one piece of maintenance after another under the load, each with a line of its own in the report.

@@ -28,6 +28,9 @@ func contacts() func(*front, http.ResponseWriter, *http.Request) {
 		return serveContact(state.NewTable[nameOnly]("contacts"),
 			func(c *nameOnly, r *http.Request) { set(&c.Name, r, "name") })
 	}
+	if shape == "expiring" {
+		return serveContact(state.NewTable[withPhone]("contacts", state.KeepFor(2*time.Second)), setBoth)
+	}
 	return serveContact(state.NewTable[withPhone]("contacts"), setBoth)
 }
 

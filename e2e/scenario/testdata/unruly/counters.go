@@ -25,7 +25,7 @@ func counters() func(*front, http.ResponseWriter, *http.Request) {
 	switch shape {
 	case "rebuilt":
 		return serve(state.NewTable[tenths]("counters"), addTenths)
-	case "old", "nophone":
+	case "old", "expiring", "nophone":
 		return serve(state.NewTable[units]("counters"), func(c *units, n int) int { c.Units += n; return c.Units })
 	case "both":
 		return serve(state.NewTable[tenths]("counters", state.Number(1), state.From(
