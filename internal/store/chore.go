@@ -39,33 +39,52 @@ func (s *server) tend(ctx context.Context, _ uint16, request, reply []byte) (_ [
 	return answer.Append(reply), nil
 }
 
-// tendInPieces queues each piece in its turn, and does not wait for one to commit before the next.
 func (s *server) tendInPieces(ctx context.Context, chore *kv.Chore, entries []kv.Entry) (left []kv.Entry, answer kv.Answer, err error) {
-	var jobs []*job
-	for len(entries) > 0 && err == nil {
+	var pieces []piece
+	for len(entries) > 0 {
 		rows, size := 0, 0
 		for ; rows < min(len(entries), choreRows) && size < choreBytes; rows++ {
 			size += len(entries[rows].Value)
 		}
-		piece := entries[:rows]
+		some := entries[:rows]
 		entries = entries[rows:]
-		j := &job{ctx: ctx, request: kv.Request{Epoch: chore.Page.Next.Epoch}, done: make(chan struct{})}
-		j.change = func(b *shard.Batch) {
-			missed, verdict := b.Tend(chore, piece)
+		rest := max(time.Duration(rows)*time.Second/choreRate, time.Duration(size)*time.Second/intakeRate)
+		pieces = append(pieces, piece{rest: rest, change: func(b *shard.Batch) {
+			missed, verdict := b.Tend(chore, some)
 			left = append(left, missed...)
 			if verdict.Status != kv.OK {
 				answer = verdict
 			}
+		}})
+	}
+	err = s.changeInPieces(ctx, s.choreTurn, pieces)
+	return left, answer, err
+}
+
+// A piece is a part of some upkeep that is small enough for one batch. The next must wait for its rest.
+type piece struct {
+	change func(*shard.Batch)
+	rest   time.Duration
+}
+
+// changeInPieces is change for one piece after another, and does not wait for one to commit before
+// the next. A piece with no rest need not wait for the turn.
+func (s *server) changeInPieces(ctx context.Context, turn restingTurn, pieces []piece) (err error) {
+	var jobs []*job
+	for _, p := range pieces {
+		if p.rest > 0 {
+			err = turn.take(ctx, func() time.Duration { return p.rest })
 		}
-		err = s.choreTurn.take(ctx, func() time.Duration {
-			jobs = append(jobs, j)
-			s.writes.add(j)
-			return max(time.Duration(rows)*time.Second/choreRate, time.Duration(size)*time.Second/intakeRate)
-		})
+		if err != nil {
+			break
+		}
+		j := &job{ctx: ctx, change: p.change, done: make(chan struct{})}
+		jobs = append(jobs, j)
+		s.writes.add(j)
 	}
 	for _, j := range jobs {
 		<-j.done
 		err = cmp.Or(err, j.err)
 	}
-	return left, answer, err
+	return err
 }

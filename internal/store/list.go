@@ -36,11 +36,15 @@ func (turn restingTurn) take(ctx context.Context, work func() (rest time.Duratio
 	case <-ctx.Done():
 		return errGone
 	}
-	if !sleep.For(ctx, time.Until(next)) {
-		return errGone
+	var overslept time.Duration // Timers are late by a good part of a rest.
+	if wait := time.Until(next); wait > 0 {
+		if !sleep.For(ctx, wait) {
+			return errGone
+		}
+		overslept = time.Since(next)
 	}
 	rest := work()
-	next = time.Now().Add(rest)
+	next = time.Now().Add(rest - overslept)
 	return nil
 }
 

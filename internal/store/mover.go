@@ -17,6 +17,9 @@ import (
 const (
 	// intakeRate is how many bytes of rows a shard copies in a second, from all its givers together.
 	intakeRate = 64 << 20
+	// A call carries up to pagesPerCall pages of rows, or about callBytes.
+	pagesPerCall = 8
+	callBytes    = 1 << 20
 	// restartAfter is how long a move may fail before its copy is given up, so that its log does not fill the disk.
 	restartAfter = 10 * time.Minute
 )
@@ -106,14 +109,14 @@ func (m *mover) handOver(ctx context.Context) error {
 // copyRows reads each page while the one before it is on its way.
 func (m *mover) copyRows(ctx context.Context, cursor []byte) (progress kv.Progress, _ error) {
 	page, _, err := m.readPage(ctx, cursor)
-	for err == nil && shard.Copying(page.To) {
+	for err == nil && shard.Copying(endOf(page)) {
 		var sending errgroup.Group
 		sent := page
 		sending.Go(func() error {
 			_, err := m.send(ctx, sent)
 			return err
 		})
-		page, _, err = m.readPage(ctx, sent.To)
+		page, _, err = m.readPage(ctx, endOf(sent))
 		err = cmp.Or(sending.Wait(), err)
 	}
 	if err != nil {
@@ -137,14 +140,27 @@ func (m *mover) catchUp(ctx context.Context, cursor []byte) (kv.Progress, error)
 
 func (m *mover) readPage(ctx context.Context, cursor []byte) (page kv.Transfer, caughtUp bool, err error) {
 	err = m.viewRecords(ctx, nil, func(v *shard.View) {
-		if v.Move() == m.move && v.Granted(m.move) == nil {
-			page, caughtUp = v.Transfer(cursor)
+		if v.Move() != m.move || v.Granted(m.move) != nil {
+			return
+		}
+		page, caughtUp = v.Transfer(cursor)
+		for size := len(page.Rows); shard.Copying(endOf(page)) && size < callBytes && len(page.Following) < pagesPerCall-1; {
+			next, _ := v.Transfer(endOf(page))
+			page.Following, size = append(page.Following, next), size+len(next.Rows)
 		}
 	})
 	if err == nil && page.Move != m.move {
 		err = errOvertaken
 	}
 	return page, caughtUp, err
+}
+
+// endOf returns the cursor after a page and those that follow it.
+func endOf(page kv.Transfer) []byte {
+	if n := len(page.Following); n > 0 {
+		return page.Following[n-1].To
+	}
+	return page.To
 }
 
 func (m *mover) send(ctx context.Context, page kv.Transfer) (kv.Progress, error) {
@@ -176,12 +192,19 @@ func (s *server) take(ctx context.Context, page kv.Transfer) (progress kv.Progre
 			return progress, refusal(err)
 		}
 	}
-	if shard.Copying(page.From) && page.Released == 0 {
-		if err := s.intakeTurn.take(ctx, func() time.Duration { return time.Duration(len(page.Rows)) * time.Second / intakeRate }); err != nil {
-			return progress, err
+	var pieces []piece
+	for _, p := range append([]kv.Transfer{page}, page.Following...) {
+		next := piece{change: func(b *shard.Batch) {
+			if rejected == nil && progress.Status == kv.OK {
+				progress, rejected = b.Take(p)
+			}
+		}}
+		if shard.Copying(p.From) && p.Released == 0 {
+			next.rest = time.Duration(len(p.Rows)) * time.Second / intakeRate
 		}
+		pieces = append(pieces, next)
 	}
-	err = s.change(ctx, func(b *shard.Batch) { progress, rejected = b.Take(page) })
+	err = s.changeInPieces(ctx, s.intakeTurn, pieces)
 	return progress, cmp.Or(err, rejected)
 }
 
