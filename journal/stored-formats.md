@@ -65,6 +65,7 @@ older releases, and the table above of ways to tell them apart is gone. With it 
 which settings it knows, reading every key after a restore, and telling gateways which builds are kept. That was about 650 lines of the product.
 
 The managers' state, the shards' rows and both backups are at format 3. A store's backup now begins with a shard's seal, for the tables' fields.
+Its pages carry each row's parts, such as an intent. A [continuous backup](continuous-backup.md) is new, and starts at format 3 too.
 Two things that v0.6.0 checks must still be sent, though they now say
 nothing: `Program.Adoptable`, and a flag in each envelope.
 
