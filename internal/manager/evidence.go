@@ -75,6 +75,7 @@ func observeFleet(nodes []fleet.Node, older control.Version, watched *control.Re
 		}
 		for _, p := range n.Find(watched.Version).Processes {
 			m.Exits, m.Kills = m.Exits+p.Exits, m.Kills+p.Crashes-p.Exits-p.FailedStarts
+			m.OutsideKills += p.OutsideKills
 			m.Problem, now = cmp.Or(p.Problem, m.Problem), append(now, p.Notices...)
 			for _, running := range p.Running {
 				if m.Up {

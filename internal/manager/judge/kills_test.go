@@ -35,3 +35,14 @@ func TestABuildThatKeepsBeingKilledIsNotCalledGood(t *testing.T) {
 		t.Run(name, func(t *testing.T) { verdicts(t, sizes, kind.arrange, kind.ok) })
 	}
 }
+
+func TestKillsFromOutsideRollNoBuildBack(t *testing.T) {
+	verdicts(t, sizes, func(w *world) {
+		killedEvery(3, 600)(w)
+		w.faults = append(w.faults, func(_ float64, f *judge.Fleet) {
+			for i := range f.Machines {
+				f.Machines[i].OutsideKills = f.Machines[i].Kills
+			}
+		})
+	}, is(judge.Doubtful))
+}

@@ -31,7 +31,7 @@ type crashes struct {
 	lastWords string
 }
 
-type deaths struct{ exits, kills int }
+type deaths struct{ exits, kills, outsideKills int }
 
 func (c *crashes) note(now clock.Time, was, is Machine) {
 	exits, kills := max(is.Exits-was.Exits, 0), max(is.Kills-was.Kills, 0)
@@ -41,20 +41,21 @@ func (c *crashes) note(now clock.Time, was, is Machine) {
 	if c.on == nil {
 		c.on = map[string]deaths{}
 	}
-	c.on[is.Name] = deaths{c.on[is.Name].exits + exits, c.on[is.Name].kills + kills}
+	d := c.on[is.Name]
+	c.on[is.Name] = deaths{d.exits + exits, d.kills + kills, d.outsideKills + max(is.OutsideKills-was.OutsideKills, 0)}
 	c.last, c.lastWords = now, cmp.Or(is.Problem, c.lastWords)
 }
 
-// crashes blames the version for exits on several machines, since one machine may be at fault. An operator's
-// kill looks like the kernel's, so kills count only if they keep happening on most machines. Those that
-// come in overtime do not, or the wait after one kill would give an operator's next the time to blame the version.
+// crashes blames the version for exits on several machines, since one machine may be at fault. A kill from
+// outside never counts. Another program may have used up the memory, so other kills count only if they keep
+// happening on most machines. Those that come in overtime do not, since that overtime was a wait for them.
 func (c *comparison) crashes() finding {
 	seen := c.troubles.crashes
 	var exits, exited, kills, killed int
 	for _, d := range seen.on {
 		exits, exited = exits+d.exits, exited+min(d.exits, 1)
-		if d.kills >= 2 {
-			kills, killed = kills+d.kills, killed+1
+		if own := d.kills - d.outsideKills; own >= 2 {
+			kills, killed = kills+own, killed+1
 		}
 	}
 	if 2*killed > len(c.troubles.machines) && (c.decided || seen.last.Sub(c.began) <= c.watch.Length) {

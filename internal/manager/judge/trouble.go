@@ -40,6 +40,8 @@ type Machine struct {
 	Suspected bool
 	// Exits counts the version's processes that ended with an error, and Kills those that a signal ended.
 	Exits, Kills int
+	// OutsideKills counts the Kills that are known to be neither the kernel's nor the node's.
+	OutsideKills int
 	// OlderExits is Exits for the version before.
 	OlderExits int
 	// Problem is the cause of the latest crash, if that is known.

@@ -81,7 +81,7 @@ func (c *channel) awaitWatch() {
 		c.set(func() { c.stalled = c.stalled || silent.Err() == nil })
 		if sleep.Awake(silent, killedAfter-stalledAfter) {
 			slog.Error("killing a process that has stopped answering", "version", c.version(), "pid", c.process.cmd.Process.Pid)
-			_ = c.process.cmd.Process.Kill() // it may have exited
+			c.process.kill()
 		}
 	}()
 }

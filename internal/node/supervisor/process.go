@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -47,6 +48,9 @@ type process struct {
 	vacated chan error
 	// askedToStop sends the one SIGTERM. A second would end the process at once, without its Close.
 	askedToStop sync.Once
+	// memoryKills is the kernel's count as the process started.
+	memoryKills  string
+	killedByNode atomic.Bool
 }
 
 // start runs the binary. The node opens its sockets, so that their addresses are
@@ -67,7 +71,7 @@ func (s *Supervisor) start(version func() control.Version, binary string, lock *
 	local, localErr := listen("unix", route.LocalAddress(p.incarnation))
 	inherited = []*os.File{theirs, peers, local} // ControlFD, PeerFD, LocalFD
 
-	p.address = address
+	p.address, p.memoryKills = address, s.memoryKills()
 	p.cmd = exec.Command(binary)
 	p.cmd.Args[0] = fmt.Sprintf("placewell-version-%d", version())
 	p.cmd.Env = append(s.limits(), os.Environ()...) // the operator's own settings win

@@ -65,7 +65,7 @@ func (s *Supervisor) stopWhenReplaced(running context.Context, p *process) {
 	defer lingering.Stop()
 	if sleep.Awake(running, drain) {
 		slog.Warn("killing a replaced process that has not finished its work", "pid", p.cmd.Process.Pid, "after", drain)
-		_ = p.cmd.Process.Kill() // it may have exited
+		p.kill()
 	}
 }
 

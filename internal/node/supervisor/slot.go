@@ -40,6 +40,8 @@ type slot struct {
 	lastExit *control.Exit
 	// failedStarts counts the crashes in which no process began.
 	failedStarts int
+	// outsideKills counts those in which neither the kernel nor the node killed the process.
+	outsideKills int
 	lastCrash    time.Time
 	problem      string
 	// served is set if the process that has just exited was ready.
@@ -89,6 +91,9 @@ func (s *Supervisor) keepRunning(ctx context.Context, sl *slot, binary, hash str
 			if errors.Is(err, errCannotStart) {
 				sl.failedStarts++
 			}
+			if errors.Is(err, errOutsideKill) {
+				sl.outsideKills++
+			}
 			sl.lastCrash = time.Now()
 			sl.problem = err.Error()
 			if sl.served {
@@ -108,7 +113,10 @@ func (s *Supervisor) keepRunning(ctx context.Context, sl *slot, binary, hash str
 	}
 }
 
-var errCannotStart = errors.New("cannot start the binary")
+var (
+	errCannotStart = errors.New("cannot start the binary")
+	errOutsideKill = errors.New("and not by the kernel for lack of memory")
+)
 
 // runOnce runs a process until it gives up the slot, and returns why it exited, or nil if it was replaced.
 func (s *Supervisor) runOnce(sl *slot, version func() control.Version, binary string) error {
@@ -137,9 +145,13 @@ func (s *Supervisor) reap(sl *slot, p *process, cause error) {
 	}
 	sl.served = !p.replaced && sl.ready()
 	sl.process = nil
-	if p.replaced {
+	switch {
+	case p.replaced:
 		cause = nil
-	} else if p.cmd.ProcessState.ExitCode() > 0 && sl.ctx.Err() == nil {
+	case sl.ctx.Err() != nil:
+	case s.killedFromOutside(p):
+		cause = fmt.Errorf("%w, %w", cause, errOutsideKill)
+	case p.cmd.ProcessState.ExitCode() > 0:
 		sl.exits++
 		sl.lastExit = &control.Exit{Module: p.exitReason.blame(sl.version.code, sl.wanted.Modules), Cause: cause.Error()}
 	}
@@ -184,7 +196,7 @@ func (s *Supervisor) slotStatus(sl *slot) control.ProcessStatus {
 		sl.replacing = sl.replacing && (sl.process.replaced || !sl.ready())
 	}
 	status.Slot, status.Crashes, status.Exits, status.LastExit = sl.name, sl.crashes, sl.exits, sl.lastExit
-	status.FailedStarts = sl.failedStarts
+	status.FailedStarts, status.OutsideKills = sl.failedStarts, sl.outsideKills
 	status.LastCrash = sl.lastCrash
 	status.Sick, status.Replacing = s.sickness(sl), sl.replacing
 	return status

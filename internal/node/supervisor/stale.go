@@ -39,7 +39,7 @@ func (s *Supervisor) Evict(number control.Version) {
 	v.drop(nil)
 	for _, sl := range v.slots {
 		for _, p := range sl.processes() {
-			_ = p.cmd.Process.Kill() // it may have exited
+			p.kill()
 		}
 	}
 }
@@ -91,7 +91,7 @@ func (s *Supervisor) endIfDoubted(sl *slot, p *process) {
 		if p.hurried = false; sl.process == p && sl.doubted && !s.doubting && sl.ctx.Err() == nil {
 			slog.Warn("killing a process whose limited module has moved, and has not closed", "pid", p.cmd.Process.Pid)
 			p.replaced = true
-			_ = p.cmd.Process.Kill() // it may have exited
+			p.kill()
 		}
 	})
 }

@@ -50,7 +50,7 @@ func (s *Supervisor) stopWhenDropped(running context.Context, p *process, sl *sl
 	}
 	if running.Err() == nil {
 		slog.Error("killing a process that has not stopped in time", "version", sl.version.number.Load(), "slot", sl.name)
-		_ = p.cmd.Process.Kill() // it may have exited
+		p.kill()
 	}
 }
 

@@ -58,8 +58,9 @@ type Supervisor struct {
 	config  Config
 	running sync.WaitGroup
 	meter   func() time.Duration
-	// closeTimeout is control.CloseTimeout, except in tests.
+	// These are control.CloseTimeout and the function memoryKills, except in tests.
 	closeTimeout time.Duration
+	memoryKills  func() string
 	// changed wakes the throttle, so that no process works unseen while it stops others.
 	changed chan struct{}
 	budget  *budget.Budget
@@ -118,7 +119,7 @@ type version struct {
 // New returns a supervisor with no orders.
 func New(config Config) *Supervisor {
 	s := &Supervisor{
-		config: config, closeTimeout: control.CloseTimeout, changed: make(chan struct{}, 1),
+		config: config, closeTimeout: control.CloseTimeout, memoryKills: memoryKills, changed: make(chan struct{}, 1),
 		versions: map[control.Version]*version{}, profiles: map[control.Version]*control.Profile{},
 	}
 	s.meter = cpuMeter(config.Machine.Cores, s.ownCPU)

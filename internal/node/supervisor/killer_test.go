@@ -1,0 +1,44 @@
+package supervisor
+
+import (
+	"runtime"
+	"strconv"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/control"
+)
+
+func TestOnlyAKillByNeitherTheKernelNorTheNodeIsFromOutside(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	var kernels atomic.Int64
+	f.memoryKills = func() string { return strconv.FormatInt(kernels.Load(), 10) }
+	f.order(f.version(1, control.Serving, 1))
+	signal := func(pid int) { must.Pass(t, syscall.Kill(pid, syscall.SIGKILL)) }
+	for crashes, step := range []struct {
+		killer  string
+		kill    func(pid int)
+		outside int
+	}{
+		{"the kernel", func(pid int) { kernels.Add(1); signal(pid) }, 0},
+		{"the node", func(int) { f.change(func() { f.versions[1].slots["main"].process.kill() }) }, 0},
+		{"an operator", signal, 1},
+	} {
+		step.kill(f.await(1, running(1)).PID)
+		after := f.await(1, func(p control.ProcessStatus) bool { return p.Crashes > crashes })
+		if after.OutsideKills != step.outside {
+			t.Fatalf("after a kill by %s there are %d from outside, want %d", step.killer, after.OutsideKills, step.outside)
+		}
+	}
+}
+
+func TestTheKernelCountsItsKills(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("a node runs only on Linux")
+	}
+	_, err := strconv.Atoi(memoryKills())
+	must.Pass(t, err)
+}
