@@ -10,15 +10,15 @@ import (
 )
 
 const (
-	// fanOut is how many machines fetch from one machine at a time. A manager serves no
-	// requests, and so takes managerWeight times as many: each wave lasts some seconds.
-	fanOut, managerWeight = 4, 5
+	// fanOut is the most machines that fetch from one machine at a time. Each costs it about its whole
+	// budget for background work. A manager serves no requests, and so takes managerWeight times as many.
+	fanOut, managerWeight = 2, 20
 	// turnTime is how long a slow fetch keeps its source from the next machine.
-	turnTime = 10 * time.Second
+	turnTime = 20 * time.Second
 )
 
 // binaryDistribution says where each machine fetches one version's binary. Every machine
-// that has it becomes a source, so the tree grows fivefold in each wave and is
+// that has it becomes a source, so the tree triples in each wave and is
 // made only of machines that work. A machine has no sources until its turn.
 type binaryDistribution struct{ turns map[string]turn }
 

@@ -1,6 +1,6 @@
 // Package blob keeps executables by their SHA-256 and moves them between
 // machines. Whatever the source, a file gets its name only after its bytes have
-// been hashed and synced, so a name always means the same bytes. A disk may damage
+// been hashed, so a name always means the same bytes. A disk or a loss of power may damage
 // them later, so a file is hashed again before it is relied on, and deleted if it differs.
 package blob
 
@@ -38,6 +38,9 @@ type Store struct {
 	// Budget, if set, paces the executables that arrive, and gives waits for the disk a processor
 	// of their own. It is for a process that serves requests. Set it before the first use.
 	Budget Budget
+	// Cache is set if a file may be lost with the power, since it can be fetched again. Nothing
+	// is then synced, so a log on the same disk waits for no flush. Set it before the first use.
+	Cache bool
 
 	dir, incoming string
 
@@ -107,13 +110,20 @@ func (s *Store) put(ctx context.Context, r io.Reader, want, source string) (stri
 
 // install closes a whole file, and gives it its name.
 func (s *Store) install(file *os.File, hash string) error {
-	if err := errors.Join(file.Chmod(0o500), file.Sync(), file.Close()); err != nil {
+	err := file.Chmod(0o500)
+	if err == nil && !s.Cache {
+		err = file.Sync()
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
 		return err
 	}
 	if err := os.Rename(file.Name(), filepath.Join(s.dir, hash)); err != nil {
 		return err
 	}
 	s.damaged.Delete(hash)
+	if s.Cache {
+		return nil
+	}
 	return durable.SyncDir(s.dir)
 }
 

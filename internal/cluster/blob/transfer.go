@@ -48,7 +48,7 @@ func (s *Store) ServeDownloads(server *rpc.Server) {
 		if !s.Has(hash) {
 			return none{}, outcome.Refused("%w", errAbsent)
 		}
-		if err := s.copyOut(rpc.StreamOf(ctx), hash); err != nil {
+		if err := s.copyOut(chargedWriter{rpc.StreamOf(ctx), s.Budget}, hash); err != nil {
 			return none{}, outcome.Refused("%w", err)
 		}
 		return none{}, nil

@@ -2,6 +2,7 @@ package blob
 
 import (
 	"context"
+	"io"
 	"net/netip"
 	"os"
 	"time"
@@ -10,14 +11,16 @@ import (
 )
 
 const (
-	// piece is how much is taken in between pauses. Smaller ones cost more in wake-ups
-	// than they save in delay.
-	piece = 256 << 10
+	// piece is how much is moved between pauses. Its packets arrive in one burst, behind which requests
+	// queue. A stream gives its sender credit for no less.
+	piece = 64 << 10
+	// writebackStep is how much is sent to the disk at a time.
+	writebackStep = 4 * piece
 	// pieceCPU is about what it costs to decrypt, hash and write a piece, and networkCPU what
 	// it costs a small virtual machine to receive one from another.
-	pieceCPU, networkCPU = 750 * time.Microsecond, 2250 * time.Microsecond
+	pieceCPU, networkCPU = 250 * time.Microsecond, 750 * time.Microsecond
 	// piecePause keeps a manager to 64 MiB a second, so that a log on the same disk is not held up.
-	piecePause = 4 * time.Millisecond
+	piecePause = time.Millisecond
 )
 
 // A Budget shares out the CPU that a machine's requests can spare.
@@ -30,9 +33,9 @@ type Budget interface {
 // trickle writes a file piece by piece, and sends it to its disk meanwhile, so that
 // a log on the same disk never waits for all of it.
 type trickle struct {
-	file            *os.File
-	pause           func()
-	written, passed int64
+	file                    *os.File
+	pause                   func()
+	written, paused, passed int64
 }
 
 // newTrickle paces a file that comes from source, which is an address or empty.
@@ -54,10 +57,27 @@ func (s *Store) newTrickle(ctx context.Context, file *os.File, source string) *t
 func (t *trickle) Write(p []byte) (int, error) {
 	n, err := t.file.Write(p)
 	t.written += int64(n)
-	if fresh := t.written - t.passed; fresh >= piece {
+	if fresh := t.written - t.passed; fresh >= writebackStep {
 		startWriteback(t.file, t.passed, fresh)
 		t.passed = t.written
+	}
+	if t.written-t.paused >= piece {
+		t.paused += piece
 		t.pause()
 	}
 	return n, err
+}
+
+// A chargedWriter charges what it sends to a budget, if there is one. It goes at its receiver's
+// pace, and the machine's other background work gives way to it.
+type chargedWriter struct {
+	io.Writer
+	budget Budget
+}
+
+func (w chargedWriter) Write(p []byte) (int, error) {
+	if w.budget != nil {
+		w.budget.Spend((pieceCPU + networkCPU) * time.Duration(len(p)) / piece)
+	}
+	return w.Writer.Write(p)
 }

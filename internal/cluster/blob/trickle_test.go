@@ -3,6 +3,7 @@ package blob
 import (
 	"bytes"
 	"context"
+	"io"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -31,5 +32,13 @@ func TestABinaryArrivesAsFastAsItsBudgetAllows(t *testing.T) {
 				t.Errorf("it took %v, not %v", took, want)
 			}
 		})
+	}
+}
+
+func TestSendingIsChargedLikeReceiving(t *testing.T) {
+	budget := new(hundredth)
+	must.Get(chargedWriter{io.Discard, budget}.Write(make([]byte, 8*piece)))
+	if want := 8 * (pieceCPU + networkCPU); budget.owed != want {
+		t.Errorf("it was charged %v, not %v", budget.owed, want)
 	}
 }
