@@ -166,7 +166,7 @@ func (r *Router) Close() {
 	defer r.mu.Unlock()
 	r.closed = true
 	for _, l := range r.dropped {
-		l.retire()
+		time.AfterFunc(r.turn(), l.retire) // A whole version closes in one instant.
 	}
 	clear(r.dropped)
 }

@@ -163,6 +163,9 @@ func (s *search) adopt(p *path) {
 	}
 	s.noteHistory(p.description)
 	s.relays.offered.Store(p.description.Receipts)
+	if p.description.Receipts && s.client.dialer.Datagrams != nil {
+		s.relays.ready() // This subscribes, which a new version would otherwise do for every shard at its cut.
+	}
 	p.found = time.Now()
 	if old := s.path.Swap(p); old != nil && old.conn != p.conn {
 		old.conn.Close() // What waits on it is sent again, along p.

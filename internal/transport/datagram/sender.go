@@ -107,6 +107,16 @@ func (l *Link) probe(now time.Duration) {
 	l.transmitEmpty(true)
 }
 
+// ProbeFirst sends the link's first probe, which also acknowledges. It reports false if there has been one.
+// Without it the first batch probes, and so takes the stream and several more packets.
+func (l *Link) ProbeFirst(now time.Duration) bool {
+	first := l.sender.packet == 0
+	if first {
+		l.probe(now)
+	}
+	return first
+}
+
 // Acknowledge sends a datagram with no data, as Owed asks for.
 func (l *Link) Acknowledge() { l.transmitEmpty(false) }
 

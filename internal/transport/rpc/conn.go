@@ -79,6 +79,7 @@ func newConn(s *socket, frames *frameReader, patience Patience, onNotice func([]
 	c := &Conn{out: newSender(s), done: make(chan struct{}), onNotice: onNotice}
 	c.idle.New = newCall
 	c.liveness.Patience = patience
+	s.lane.begin(c.out, c.receive, frames.consumed)
 	go c.read(frames)
 	return c
 }
@@ -124,7 +125,7 @@ func (c *Conn) Retire() {
 // closeIfRetired is called with mu held.
 func (c *Conn) closeIfRetired() {
 	if c.retired && c.calls.size == 0 {
-		c.out.socket.Close()
+		c.out.socket.reset()
 	}
 }
 

@@ -15,6 +15,9 @@ func (c *Conn) read(frames *frameReader) {
 		err = errHungUp // not to be taken for the end of a stream
 	}
 	c.refuseNew(err)
+	if errors.Is(err, errGoodbye) {
+		c.out.socket.reset()
+	}
 	c.out.stop()
 	c.mu.Lock()
 	if !errors.Is(err, errGoodbye) {

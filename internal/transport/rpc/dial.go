@@ -129,7 +129,11 @@ func (d *Dialer) Connect(ctx context.Context, conn net.Conn, target Target) (*Co
 	}
 	s.incarnation = target.Incarnation
 	lane.join(accepted, true)
-	return newConn(s, frames, target.Patience.or(d.Patience).or(defaultPatience), target.OnNotice), nil
+	c := newConn(s, frames, target.Patience.or(d.Patience).or(defaultPatience), target.OnNotice)
+	if s.lane != nil {
+		c.out.sendAcknowledgement() // This opens the lane now. A new version first uses all of its links at the cut.
+	}
+	return c, nil
 }
 
 func (d *Dialer) greet(s *socket, target Target, offer []byte) (_ *frameReader, accepted []byte, _ error) {

@@ -94,7 +94,7 @@ func (l *lane) send(out *sender, batch []byte, streamOnly, acknowledge bool) (go
 	if gone {
 		return true
 	}
-	if acknowledge {
+	if acknowledge && !l.link.ProbeFirst(time.Since(epoch)) {
 		l.link.Acknowledge()
 	}
 	if len(batch) == 0 {
@@ -134,9 +134,6 @@ func (s *sender) sendAcknowledgement() {
 // readFrames gives receive a connection's frames, one at a time, until either fails.
 func readFrames(out *sender, frames *frameReader, receive func(header, []byte) error) error {
 	l := out.socket.lane
-	if l != nil {
-		l.begin(out, receive, frames.consumed)
-	}
 	for {
 		h, payload, err := frames.next()
 		switch {
@@ -151,7 +148,11 @@ func readFrames(out *sender, frames *frameReader, receive func(header, []byte) e
 	}
 }
 
+// begin lets datagrams in. It must precede readFrames, and anything that the peer would answer with a datagram.
 func (l *lane) begin(out *sender, receive func(header, []byte) error, consumed uint64) {
+	if l == nil {
+		return
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.out, l.receive = out, receive

@@ -224,3 +224,16 @@ func TestADeferredReplyComesWhenItsDetourDoesNot(t *testing.T) {
 		t.Errorf("got %q and %v", reply, err)
 	}
 }
+
+func TestALaneOpensBeforeItsFirstCall(t *testing.T) {
+	t.Parallel()
+	server := newServer(t, sleepy)
+	conn := connectWithLane(t, server, false)
+	for _, l := range lanes(conn, server) {
+		must.Eventually(t, "the lane is open", func() bool {
+			l.out.mu.Lock()
+			defer l.out.mu.Unlock()
+			return !l.out.flushing && l.link.Size() > 0
+		})
+	}
+}

@@ -141,11 +141,12 @@ func (s *Server) ServeConn(conn net.Conn) {
 		anonymous: !peer.Local && peer.Role == "",
 		parts:     map[uint32]*buffer.Buffer{},
 	}
+	s.workers.use(1)
+	sock.lane.begin(serving.out, serving.receive, frames.consumed)
 	serving.out.control(header{kind: kindReply, number: int64(release.Current)}, sock.lane.offer())
 	if !s.track(sock, serving) {
 		serving.drain()
 	}
-	s.workers.use(1)
 	serving.read(frames)
 	s.workers.use(-1)
 	cancel()
@@ -202,7 +203,7 @@ func (s *Server) stop(gently bool) <-chan struct{} {
 	for _, listener := range s.listeners {
 		listener.Close()
 	}
-	const drainAtOnce, drainGap = 16, 20 * time.Millisecond
+	const drainAtOnce, drainGap = 2, 20 * time.Millisecond
 	told, gap := 0, min(drainGap, s.DrainOver/time.Duration(len(s.conns)+1))
 	for sock, serving := range s.conns {
 		switch told++; {

@@ -117,6 +117,16 @@ func (s *socket) Close() error {
 	return s.Conn.Close()
 }
 
+// reset is Close for a connection on which neither end awaits anything. It takes one packet instead of three or four.
+func (s *socket) reset() {
+	if s.raw != nil {
+		_ = s.raw.Control(func(fd uintptr) {
+			_ = unix.SetsockoptLinger(int(fd), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}) // An ordinary close will do.
+		})
+	}
+	s.Close()
+}
+
 // Write is for the TLS layer alone.
 func (s *socket) Write(p []byte) (int, error) {
 	s.mu.Lock()
