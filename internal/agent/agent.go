@@ -52,6 +52,8 @@ type Config struct {
 	// Yield makes modules that start before the cut take their memory at an even pace, and later
 	// ones give way to requests. It is for an agent that has its process to itself.
 	Yield bool
+	// PaceHeap is for host.Config.
+	PaceHeap func(ctx context.Context, bytes int64)
 	// Changed is called when Status may have changed. It must not block.
 	Changed func()
 }
@@ -130,7 +132,7 @@ func New(config Config) *Agent {
 	a.host = host.New(host.Config{
 		Modules: program.Description.Modules, Resumable: program.Description.Resumable, Draining: a.stopping,
 		Open: a.open, Started: a.startTasks, Drain: a.awaitLocalCalls, Close: a.close,
-		OwnsProcess: config.Yield, Changed: config.Changed,
+		OwnsProcess: config.Yield, PaceHeap: config.PaceHeap, Changed: config.Changed,
 	})
 	return a
 }

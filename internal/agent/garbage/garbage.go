@@ -29,6 +29,10 @@ const (
 	longestRest            = 100 * time.Millisecond
 )
 
+// A Pacer is told of each step by which the heap is about to grow, or has just shrunk if the bytes
+// are negative. It returns when the process may go on, or ctx ends.
+type Pacer func(ctx context.Context, bytes int64)
+
 func read(name string) uint64 {
 	sample := []metrics.Sample{{Name: name}}
 	metrics.Read(sample)
@@ -49,12 +53,14 @@ func adjust(current uint64) {
 	// A change stops the world, so small ones are not made.
 	wanted := percent(read("/gc/heap/live:bytes"), read("/gc/scan/total:bytes"), processor.Allowed())
 	if wanted > current || 3*wanted < 2*current {
-		current = min(wanted+wanted/4, defaultPercent)
+		current = withMargin(wanted)
 		debug.SetGCPercent(int(current))
 	}
 	// A pointer keeps the object from sharing a block with others that live on.
 	runtime.AddCleanup(new(*byte), adjust, current)
 }
+
+func withMargin(percent uint64) uint64 { return min(percent+percent/4, defaultPercent) }
 
 // percent leaves room for twice what must be scanned, so that the collector's
 // share of the CPU stays below what Go accepts for a heap of pointers.

@@ -51,6 +51,7 @@ func hugePagesNeedAdvice() bool {
 func adviseHeap(size int64) {
 	unused.mu.Lock()
 	defer unused.mu.Unlock()
+	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // The steps are live until it returns, so a collection would free nothing.
 	var steps [][]byte
 	for range size / growthStep {
 		step := make([]byte, growthStep)

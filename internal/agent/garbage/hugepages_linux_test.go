@@ -2,6 +2,7 @@ package garbage
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -60,7 +61,14 @@ func TestOnlyALargeHeapGetsHugePages(t *testing.T) {
 		t.Errorf("the advice made %d bytes resident", resident()-before)
 	}
 	before = resident()
-	if Prefault(t.Context(), leastHuge); resident() < before+leastHuge*3/4 {
+	asked := 0
+	Prefault(t.Context(), leastHuge, func(_ context.Context, bytes int64) {
+		if taken := resident() - before; taken > asked+2*growthStep {
+			t.Errorf("it took %d bytes, and had asked for %d", taken, asked)
+		}
+		asked += int(bytes)
+	})
+	if asked < leastHuge+roomPerCore || resident() < before+asked*3/4 {
 		t.Errorf("only %d bytes were prefaulted", resident()-before)
 	}
 	// The heap grows in pieces. One large object would skip the prefaulted pages

@@ -8,4 +8,4 @@ import "context"
 func Expect(int64) {}
 
 // Prefault does nothing either.
-func Prefault(context.Context, int64) {}
+func Prefault(context.Context, int64, Pacer) {}

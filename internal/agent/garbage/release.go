@@ -4,23 +4,16 @@ import (
 	"context"
 	"runtime"
 	"runtime/debug"
-	"time"
-
-	"github.com/placewell/placewell/internal/base/sleep"
 )
 
-const (
-	// Release frees leastReleased bytes in each releaseEvery, or more if it would
-	// otherwise need over mostReleases steps.
-	leastReleased, mostReleases = 8 << 20, 200
-	releaseEvery                = 50 * time.Millisecond
-)
+// Release frees leastReleased bytes in each step, or more if it would otherwise need over mostReleases steps.
+const leastReleased, mostReleases = 8 << 20, 200
 
 // Release gives the heap's garbage back to the kernel in steps, for a process that has closed
 // its modules. Its node takes each step's pages for its reserve, which costs far more than
 // freeing them, and must be done before the hypervisor hears that they are free. If ctx ends,
 // the rest is kept for the modules that are about to open.
-func Release(ctx context.Context) {
+func Release(ctx context.Context, pace Pacer) {
 	// A second collection would set Go's scavenger freeing it, in far larger steps.
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	runtime.GC()
@@ -35,7 +28,8 @@ func Release(ctx context.Context) {
 		// over its memory limit, it first frees the excess.
 		debug.SetMemoryLimit(int64(read("/memory/classes/total:bytes")-read("/memory/classes/heap/released:bytes")) - step)
 		runtime.KeepAlive(make([]byte, touchStep))
-		if !sleep.For(ctx, releaseEvery) {
+		pace(ctx, -step)
+		if ctx.Err() != nil {
 			return
 		}
 	}

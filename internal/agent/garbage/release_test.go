@@ -1,12 +1,11 @@
 package garbage
 
 import (
+	"context"
 	"runtime"
 	"runtime/debug"
 	"slices"
 	"testing"
-	"testing/synctest"
-	"time"
 )
 
 func TestReleaseFreesTheHeapInSteps(t *testing.T) {
@@ -18,17 +17,14 @@ func TestReleaseFreesTheHeapInSteps(t *testing.T) {
 	table := make([]byte, heap)
 	debug.FreeOSMemory() // It ends the collection that the table began, which is to find it live.
 	runtime.KeepAlive(table)
-	synctest.Test(t, func(t *testing.T) {
-		go Release(t.Context())
-		var steps []int64
-		for before := held(); len(steps) < heap/leastReleased; time.Sleep(releaseEvery) {
-			synctest.Wait()
-			steps, before = append(steps, (before-held())>>20), held()
-		}
-		if steps[0] < leastReleased>>20/2 || slices.Max(steps) > heap>>20/3 || held() > leastReleased {
-			t.Errorf("it freed %v MiB, and left %d bytes", steps, held())
-		}
-	})
+	var steps []int64
+	before := held()
+	step := func(context.Context, int64) { steps, before = append(steps, (before-held())>>20), held() }
+	Release(t.Context(), step)
+	step(t.Context(), 0)
+	if steps[0] < leastReleased>>20/2 || slices.Max(steps) > heap>>20/3 || held() > leastReleased {
+		t.Errorf("it freed %v MiB, and left %d bytes", steps, held())
+	}
 	if got := debug.SetMemoryLimit(-1); got != limit {
 		t.Errorf("the memory limit is left at %d", got)
 	}

@@ -51,6 +51,8 @@ type Config struct {
 	Drain func(module int)
 	// OwnsProcess lets the host change the settings of Go's runtime, such as GOMAXPROCS.
 	OwnsProcess bool
+	// PaceHeap, if set, paces the steps in which such a host takes and frees its modules' memory.
+	PaceHeap garbage.Pacer
 	// Changed is called, without the lock, when Status may have changed.
 	Changed func()
 }
@@ -117,6 +119,9 @@ type module struct {
 
 // New returns a host that runs nothing.
 func New(config Config) *Host {
+	if config.PaceHeap == nil {
+		config.PaceHeap = func(context.Context, int64) {}
+	}
 	n := len(config.Modules)
 	h := &Host{config: config, serving: make([]atomic.Pointer[Replica], n), modules: make([]module, n)}
 	h.gentle, h.hurry = context.WithCancel(context.Background())
@@ -182,7 +187,7 @@ func (h *Host) Stop() {
 	h.lives.Wait()
 	if h.config.OwnsProcess {
 		// An exit would free it too, but in one burst that the node cannot slow down.
-		garbage.Release(context.Background())
+		garbage.Release(context.Background(), h.config.PaceHeap)
 	} else {
 		debug.FreeOSMemory()
 	}
@@ -309,7 +314,7 @@ func (h *Host) live(wanted context.Context, index int, measure bool) error {
 	h.mu.Unlock()
 	if h.config.OwnsProcess {
 		if garbage.Expect(max(heap, likely)); !holes {
-			garbage.Prefault(h.gentle, likely)
+			garbage.Prefault(h.gentle, likely, h.config.PaceHeap)
 		}
 	}
 	abandon := context.AfterFunc(wanted, end)

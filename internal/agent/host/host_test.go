@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
 )
 
@@ -266,6 +267,7 @@ func TestAStandbyFreesItsMemoryInStepsUntilItWakes(t *testing.T) {
 			return nil
 		}, nil)
 		h.config.OwnsProcess = true
+		h.config.PaceHeap = func(ctx context.Context, _ int64) { sleep.For(ctx, 50*time.Millisecond) }
 		h.Want(control.Slot{Modules: []int{0}, Sizes: []int64{1}}, false)
 		synctest.Wait()
 		debug.FreeOSMemory()

@@ -49,17 +49,17 @@ func (h *Host) freesTogether() bool {
 	return h.stopped.Load() || h.asleep && h.config.OwnsProcess
 }
 
-// release frees a standby's memory once its modules have closed, and stops if it wakes.
+// release frees a standby's memory once its modules have closed, if any did, and stops if it wakes.
 func (h *Host) release() {
 	closing := slices.ContainsFunc(h.modules, func(m module) bool { return m.phase == stopping })
 	switch {
 	case !h.asleep && h.stopReleasing != nil:
 		h.stopReleasing()
 		h.stopReleasing = nil
-	case h.asleep && h.config.OwnsProcess && !closing && h.stopReleasing == nil:
+	case h.asleep && h.config.OwnsProcess && h.holes && !closing && h.stopReleasing == nil:
 		ctx, stop := context.WithCancel(context.Background())
 		h.stopReleasing = stop
-		h.lives.Go(func() { garbage.Release(ctx) })
+		h.lives.Go(func() { garbage.Release(ctx, h.config.PaceHeap) })
 	}
 }
 

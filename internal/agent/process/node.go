@@ -174,7 +174,7 @@ func join(ctx context.Context, node *rpc.Conn, program *decl.Program, datagrams 
 	m.failures = failure.NewBook(failureCapacity)
 	m.agent = agent.New(agent.Config{
 		Program: program, Settings: values, Version: release.Version, Machine: setup.Machine,
-		Store: m.store, Router: m.router, Failures: m.failures, Yield: true, Changed: m.touch,
+		Store: m.store, Router: m.router, Failures: m.failures, Yield: true, PaceHeap: m.paceHeap, Changed: m.touch,
 	})
 	m.watchdog = m.agent.NewWatchdog(m.router)
 	m.growth.Calls = m.watchdog.LiveCalls
@@ -241,6 +241,10 @@ func (m *member) unlessStopping(follow func(control.VersionOrders), orders contr
 	default:
 		return false
 	}
+}
+
+func (m *member) paceHeap(ctx context.Context, bytes int64) {
+	_, _ = control.ResizeHeap.Call(ctx, m.node, bytes) // A node of v0.6.0 refuses, and paces the process with signals alone.
 }
 
 func (m *member) touch() {

@@ -47,4 +47,7 @@ var (
 	TellProcess = rpc.Op[ProcessStatus, None](6)
 	// SendProfile delivers measurements.
 	SendProfile = rpc.Op[Profile, None](7)
+	// ResizeHeap says that the process is about to touch some bytes of new memory, or has just freed
+	// them if they are negative. The node answers when the process may go on.
+	ResizeHeap = rpc.Op[int64, None](45)
 )

@@ -59,6 +59,10 @@ func (s *Supervisor) openChannel(conn net.Conn, p *process, version func() contr
 		s.addProfile(version(), profile)
 		return control.None{}, nil
 	})
+	control.ResizeHeap.Handle(mux, func(ctx context.Context, bytes int64) (control.None, error) {
+		s.resizeHeap(ctx, p, bytes)
+		return control.None{}, nil
+	})
 	failure.Send.Handle(mux, func(_ context.Context, records []failure.Record) (struct{}, error) {
 		for _, r := range records {
 			s.config.Logs.Failures.Add(r)

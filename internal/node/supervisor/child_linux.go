@@ -2,8 +2,9 @@ package supervisor
 
 import (
 	"errors"
-	"fmt"
 	"os"
+	"strconv"
+	"strings"
 	"time"
 	"unsafe"
 
@@ -14,10 +15,15 @@ import (
 // The throttle asks often, and an ordinary system call would each time set Go's monitor
 // thread polling: see package rawsock.
 func cpuOf(pid int) time.Duration {
-	const scheduledTime = 2 // see clock_getcpuclockid(3)
 	var used unix.Timespec
-	unix.RawSyscallNoError(unix.SYS_CLOCK_GETTIME, uintptr(^pid<<3|scheduledTime), uintptr(unsafe.Pointer(&used)), 0)
+	unix.RawSyscallNoError(unix.SYS_CLOCK_GETTIME, cpuClock(pid), uintptr(unsafe.Pointer(&used)), 0)
 	return time.Duration(used.Nano())
+}
+
+// cpuClock is clock_getcpuclockid(3).
+func cpuClock(pid int) uintptr {
+	const scheduledTime = 2
+	return uintptr(^pid<<3 | scheduledTime)
 }
 
 // privateMemory returns the resident bytes of a process that no file backs, or 0 once
@@ -27,11 +33,13 @@ func privateMemory(statm *os.File) int64 {
 	if err != nil {
 		return 0
 	}
-	var size, resident, shared int64
+	var resident, shared int64
 	_ = raw.Control(func(fd uintptr) {
 		var line [128]byte
-		if n, _, errno := unix.RawSyscall6(unix.SYS_PREAD64, fd, uintptr(unsafe.Pointer(&line)), uintptr(len(line)), 0, 0, 0); errno == 0 {
-			_, _ = fmt.Sscan(string(line[:n]), &size, &resident, &shared)
+		_, _, errno := unix.RawSyscall6(unix.SYS_PREAD64, fd, uintptr(unsafe.Pointer(&line)), uintptr(len(line)), 0, 0, 0)
+		if pages := strings.SplitN(string(line[:]), " ", 4); errno == 0 && len(pages) == 4 {
+			resident, _ = strconv.ParseInt(pages[1], 10, 64)
+			shared, _ = strconv.ParseInt(pages[2], 10, 64)
 		}
 	})
 	return (resident - shared) * int64(os.Getpagesize())

@@ -3,6 +3,7 @@ package supervisor
 import (
 	"context"
 
+	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/node/supervisor/reserve"
 )
 
@@ -25,6 +26,18 @@ func (s *Supervisor) keepReserve() {
 	}
 }
 
+// resizeHeap moves one step of memory between the reserve and a process. The process
+// waits for its turn only while no pages are free, since the hypervisor would take those.
+func (s *Supervisor) resizeHeap(ctx context.Context, p *process, bytes int64) {
+	if bytes < 0 {
+		s.reserve.TakeBack()
+	}
+	s.awaitTurn(ctx, p)
+	if bytes > 0 {
+		s.reserve.Give(bytes)
+	}
+}
+
 // Reserved returns the bytes that are being kept ready for a rollout.
 func (s *Supervisor) Reserved() int64 { return s.reserve.Held() }
 
@@ -34,6 +47,7 @@ func (s *Supervisor) memoryUsage() (u reserve.Usage) {
 	for _, v := range s.versions {
 		u.Changing = u.Changing || v.orders.Wake != 0
 		u.Paced = u.Paced || v.leaving() || s.startsBesideAnother(v)
+		u.Paced = u.Paced || v.ctx.Err() == nil && v.orders.Stage == control.Draining
 		for _, sl := range v.slots {
 			u.Changing = u.Changing || sl.process == nil || !sl.ready()
 			byVersion[v] = append(byVersion[v], sl.processes()...)

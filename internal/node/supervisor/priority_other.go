@@ -14,6 +14,8 @@ func continueIfOrphaned(*syscall.SysProcAttr) {}
 
 func (*process) setExpendable(bool) {}
 
+func setAlarm(int, time.Duration) (stop func()) { return nil }
+
 func awaitExit(int) {}
 
 func cpuOf(int) time.Duration { return 0 }

@@ -77,7 +77,9 @@ type Supervisor struct {
 	// cut wakes the supervisor at the instant of a logged cut. It is nil before the first.
 	cut *time.Timer
 	// exitedCPU is what the processes that have exited used.
-	exitedCPU  time.Duration
+	exitedCPU time.Duration
+	// charged is the CPU time up to which each background process has been charged to the budget.
+	charged    map[*process]time.Duration
 	throttling bool
 	closed     bool
 	// doubting is the last argument of Doubt.
@@ -124,7 +126,7 @@ func New(config Config) *Supervisor {
 	}
 	s.meter = cpuMeter(config.Machine.Cores, s.ownCPU)
 	s.budget = s.newBudget()
-	config.Blobs.Budget = s.budget
+	config.Blobs.Budget, config.Blobs.Cache = s.budget, true
 	s.keepReserve()
 	return s
 }

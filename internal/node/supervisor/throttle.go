@@ -3,6 +3,8 @@ package supervisor
 import (
 	"context"
 	"errors"
+	"os"
+	"os/signal"
 	"slices"
 	"syscall"
 	"time"
@@ -14,12 +16,12 @@ import (
 // charges the CPU of a version that is starting or leaving to its budget, and stops those
 // processes with a signal while the budget rests.
 const (
-	// slice is how long they run between two looks at their CPU.
+	// slice is how long they run once they are continued.
 	slice = 3 * time.Millisecond
-	// Processes that have used under idleShare of a core for idleTime are waiting for something.
-	// They are looked at once in idleSlice, since every wake-up is costly on a virtual machine.
-	idleShare, idleTime, idleSlice = 0.05, 50 * time.Millisecond, 15 * time.Millisecond
-	// watchEvery is how often processes are charged if none of them may be stopped.
+	// They mostly wait for something, and every wake-up is costly on a virtual machine. So the node
+	// does not poll them. The kernel sends it alarmSignal when one has used another alarmEvery of CPU.
+	alarmSignal, alarmEvery = syscall.SIGVTALRM, time.Millisecond
+	// watchEvery is how often processes are charged otherwise.
 	watchEvery = 100 * time.Millisecond
 	// Even with no budget, a starting process gets a slice after startingStop, so that it keeps its
 	// connections. One that is leaving has deadlines to close its modules by. It gets a slice
@@ -83,80 +85,114 @@ func (s *Supervisor) background() background {
 // throttle holds the background processes to the budget, until there are none.
 func (s *Supervisor) throttle() {
 	var (
-		seen            map[*process]time.Duration
-		stopped         []*process
-		looked, ran     time.Time // when they were last looked at, and last running
-		worked, resumed time.Time // when they last did work or may have been given some, and were last continued
+		stopped      []*process
+		ran, resumed time.Time // when they were last running, and last continued
 	)
+	watched, worked := alarms{}, make(chan os.Signal, 1)
+	signal.Notify(worked, alarmSignal)
+	defer signal.Stop(worked)
 	for {
 		s.mu.Lock()
 		b := s.background()
 		s.throttling = len(b.all) > 0
 		s.mu.Unlock()
+		alarmed := watched.setOnly(b.stoppable)
+		s.charge()
 		if len(b.all) == 0 {
 			stopOnly(nil, stopped)
+			s.reserve.SetStopped(false)
 			return
 		}
-		var used time.Duration
-		seen, used = usedSince(seen, b.all)
-		s.budget.Spend(used)
 		now := time.Now()
-		if len(stopped) > 0 || used.Seconds() > idleShare*now.Sub(looked).Seconds() {
-			worked = now
-		}
 		if len(stopped) == 0 {
 			ran = now
 		}
-		looked = now
-
 		wait := watchEvery
 		if len(b.stoppable) > 0 {
 			wait = min(s.budget.Rest(), b.longestStop-now.Sub(ran))
 		}
-		if wait <= 0 || now.Sub(resumed) < slice {
-			if len(stopped) > 0 {
-				resumed = now
-			}
+		if wait <= 0 && len(stopped) > 0 {
+			resumed = now
+		}
+		switch {
+		case now.Sub(resumed) < slice:
+			b.stoppable, wait = nil, slice-now.Sub(resumed)
+		case wait <= 0 && alarmed:
+			b.stoppable, wait = nil, watchEvery
+		case wait <= 0:
 			b.stoppable, wait = nil, slice
-			if now.Sub(worked) > idleTime {
-				wait = idleSlice
-			}
 		}
-		if len(stopped) > 0 && b.longestStop == startingStop {
-			// A process that takes memory as it goes on must find some free, however long it has rested.
-			s.reserve.Expect()
-		}
+		s.reserve.SetStopped(len(b.stoppable) > 0)
 		stopped = stopOnly(b.stoppable, stopped)
 		select {
 		case <-time.After(wait):
+		case <-worked:
 		case <-s.changed:
-			worked = time.Now()
 		}
 	}
 }
 
-// usedSince reads the CPU time of processes. It returns what they have used since the readings before.
-func usedSince(before map[*process]time.Duration, processes []*process) (now map[*process]time.Duration, used time.Duration) {
-	now = map[*process]time.Duration{}
-	for _, p := range processes {
-		now[p] = cpuOf(p.cmd.Process.Pid)
-		if was, known := before[p]; known {
-			used += max(now[p]-was, 0)
+// alarms holds the function that ends each process's alarm, or nil if it could be given none.
+type alarms map[*process]func()
+
+// setOnly gives processes alarms, and ends all others. It reports whether each has one.
+func (a alarms) setOnly(processes []*process) bool {
+	for p, stop := range a {
+		if slices.Contains(processes, p) {
+			continue
+		}
+		delete(a, p)
+		if stop != nil {
+			stop()
 		}
 	}
-	return now, used
+	for _, p := range processes {
+		if _, tried := a[p]; !tried {
+			a[p] = setAlarm(p.cmd.Process.Pid, alarmEvery)
+		}
+	}
+	return !slices.ContainsFunc(processes, func(p *process) bool { return a[p] == nil })
+}
+
+// charge has the budget pay for what the background processes have used since its last call.
+func (s *Supervisor) charge() {
+	var used time.Duration
+	s.mu.Lock()
+	before := s.charged
+	s.charged = map[*process]time.Duration{}
+	for _, p := range s.background().all {
+		s.charged[p] = p.cpu()
+		if was, known := before[p]; known {
+			used += s.charged[p] - was
+		}
+	}
+	s.mu.Unlock()
+	s.budget.Spend(used)
+}
+
+// awaitTurn returns once a process may do some more work, as the throttle would let it.
+func (s *Supervisor) awaitTurn(ctx context.Context, p *process) {
+	s.mu.Lock()
+	b := s.background()
+	s.mu.Unlock()
+	if slices.Contains(b.all, p) {
+		ctx, cancel := context.WithTimeout(ctx, b.longestStop)
+		defer cancel()
+		s.charge()
+		s.budget.Wait(ctx)
+	}
 }
 
 // stopOnly stops processes, and returns them. Any others that were stopped go on.
 func stopOnly(processes, stopped []*process) []*process {
-	signal := func(all, but []*process, signal syscall.Signal) {
+	send := func(all, but []*process, what syscall.Signal) {
 		for _, p := range all {
 			if !slices.Contains(but, p) {
-				_ = p.cmd.Process.Signal(signal) // it may have exited
+				_ = p.cmd.Process.Signal(what) // it may have exited
 			}
 		}
 	}
-	signal(processes, stopped, syscall.SIGSTOP)
-	signal(stopped, processes, syscall.SIGCONT)
+	send(processes, stopped, syscall.SIGSTOP)
+	send(stopped, processes, syscall.SIGCONT)
 	return processes
 }

@@ -22,9 +22,11 @@ import (
 const (
 	// sampleEvery is the least time between samples, and so the longest rest before asking again.
 	sampleEvery = 200 * time.Millisecond
-	// Work rests once it owes leastDebt, since each rest costs wake-ups. Work that cannot
-	// rest runs up no more than mostDebt.
-	leastDebt, mostDebt = 2 * time.Millisecond, 100 * time.Millisecond
+	// Work rests once it owes leastDebt, since requests queue behind what it does between two rests.
+	// Work that cannot rest runs up no more than mostDebt.
+	leastDebt, mostDebt = 500 * time.Microsecond, 100 * time.Millisecond
+	// mostCredit is kept for work that has overslept its rest.
+	mostCredit = 500 * time.Microsecond
 	// Work counts as slowed for slowedHold after it has had to rest on under slowShare of the machine.
 	slowShare, slowedHold = 0.5, 5 * time.Second
 )
@@ -105,7 +107,7 @@ func (b *Budget) State() (slowed, overloaded bool) {
 func (b *Budget) settle() {
 	now := time.Now()
 	paid := time.Duration(b.share * float64(now.Sub(b.settled)))
-	b.owed, b.settled = min(max(b.owed-paid, 0), mostDebt), now
+	b.owed, b.settled = min(max(b.owed-paid, -mostCredit), mostDebt), now
 	if elapsed := now.Sub(b.sampled); elapsed >= sampleEvery {
 		b.policy.observe(b.sample(), elapsed, b.spent)
 		b.sampled, b.spent = now, 0

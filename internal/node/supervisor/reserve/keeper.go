@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,17 +34,57 @@ type Config struct {
 
 // Keeper holds a machine's reserve.
 type Keeper struct {
-	config   Config
-	expected chan struct{}
+	config Config
+	// changed wakes the keeper, and expected and stopped say why.
+	changed           chan struct{}
+	expected, stopped atomic.Bool
 	// held and peak are published for other goroutines.
 	held, peak atomic.Int64
+
+	// mu is held around Config.Usage.
+	mu      sync.Mutex
+	policy  policy
+	blocks  *blocks // nil unless it runs
+	audits  sleep.Backoff
+	auditAt time.Time
 }
 
 // New returns a keeper that holds nothing until it runs.
-func New(config Config) *Keeper { return &Keeper{config: config, expected: make(chan struct{}, 1)} }
+func New(config Config) *Keeper {
+	lead := min(leadPerCore*int64(math.Ceil(config.Cores)), mostLead)
+	return &Keeper{
+		config: config, changed: make(chan struct{}, 1), policy: policy{limit: config.Limit, lead: lead},
+		audits: sleep.Backoff{First: firstAudit, Longest: lastAudit},
+	}
+}
 
-// Expect says that a process is about to grow. It never blocks.
-func (k *Keeper) Expect() { sleep.Wake(k.expected) }
+// Expect says that a process may be about to grow without asking. It never blocks.
+func (k *Keeper) Expect() {
+	k.expected.Store(true)
+	sleep.Wake(k.changed)
+}
+
+// SetStopped says whether the processes that may be growing are stopped. It never blocks.
+func (k *Keeper) SetStopped(stopped bool) {
+	if k.stopped.Swap(stopped) != stopped {
+		sleep.Wake(k.changed)
+	}
+}
+
+// Give frees bytes for a process that will take them at once.
+func (k *Keeper) Give(bytes int64) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.blocks != nil {
+		k.blocks.shrink(max(k.blocks.size()-bytes, 0))
+		k.policy.total += bytes // This growth needs no lead.
+	}
+}
+
+// TakeBack takes the pages that a process has just freed.
+func (k *Keeper) TakeBack() {
+	_, _ = k.look() // Run meets any error too.
+}
 
 // Held returns the size of the reserve, with any pages that the kernel has lately discarded.
 func (k *Keeper) Held() int64 { return k.held.Load() }
@@ -60,43 +101,62 @@ func (k *Keeper) Run(ctx context.Context) {
 }
 
 func (k *Keeper) keep(ctx context.Context) error {
-	p := policy{limit: k.config.Limit, lead: min(leadPerCore*int64(math.Ceil(k.config.Cores)), mostLead)}
-	blocks, err := mapBlocks(2*p.limit + slack)
+	blocks, err := mapBlocks(2*k.config.Limit + slack)
 	if err != nil {
 		return err
 	}
 	defer blocks.unmap()
-	audits := sleep.Backoff{First: firstAudit, Longest: lastAudit}
-	auditAt := time.Now().Add(audits.Next())
+	k.setBlocks(blocks)
+	defer k.setBlocks(nil)
 	for {
-		now, usage := time.Now(), k.config.Usage()
-		if !now.Before(auditAt) {
-			if blocks.forgetDiscarded() {
-				p.reported = true
-			} else {
-				audits.Reset()
-			}
-			auditAt = now.Add(audits.Next())
-		}
-		t := p.decide(now, usage, blocks.size())
-		blocks.shrink(t.most)
-		if blocks.size() < t.least && hasFreeMemory() {
-			rest, err := k.fill(blocks, &p, t)
-			if err != nil {
-				return err
-			}
-			t.next = min(t.next, rest)
-		}
-		k.held.Store(blocks.size())
-		k.peak.Store(p.peak)
-		select {
-		case <-time.After(t.next):
-		case <-k.expected:
-			p.grewAt = time.Now()
-		case <-ctx.Done():
-			return nil
+		next, err := k.look()
+		if err != nil || !sleep.AtMost(ctx, next, k.changed) {
+			return err
 		}
 	}
+}
+
+func (k *Keeper) setBlocks(b *blocks) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.blocks = b
+}
+
+// look resizes the reserve for what the processes now hold, and returns how soon to look again.
+func (k *Keeper) look() (next time.Duration, err error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.blocks == nil {
+		return 0, nil
+	}
+	now, usage := time.Now(), k.config.Usage()
+	k.audit(now)
+	k.policy.setStopped(now, k.stopped.Load())
+	if k.expected.Swap(false) {
+		k.policy.grewAt = now
+	}
+	t := k.policy.decide(now, usage, k.blocks.size())
+	k.blocks.shrink(t.most)
+	rest := t.next
+	if k.blocks.size() < t.least && hasFreeMemory() {
+		rest, err = k.fill(k.blocks, &k.policy, t)
+	}
+	k.held.Store(k.blocks.size())
+	k.peak.Store(k.policy.peak)
+	return min(t.next, rest), err
+}
+
+// audit forgets the blocks that the kernel has discarded, if it is time to.
+func (k *Keeper) audit(now time.Time) {
+	if now.Before(k.auditAt) {
+		return
+	}
+	if k.blocks.forgetDiscarded() {
+		k.policy.reported = true
+	} else {
+		k.audits.Reset()
+	}
+	k.auditAt = now.Add(k.audits.Next())
 }
 
 // fill adds to the reserve for one stint, if it may, and returns how long to rest.

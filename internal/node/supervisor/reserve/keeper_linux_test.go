@@ -90,3 +90,28 @@ func TestOnlyFreshPagesAreTakenOnAnOverloadedMachine(t *testing.T) {
 		}
 	})
 }
+
+func TestNothingIsLeftFreeForAProcessThatAsks(t *testing.T) {
+	const version, step = leastVersion, 2 * blockSize
+	if !hasFreeMemory() {
+		t.Skip("the host has no free memory for a reserve")
+	}
+	usage := Usage{Largest: version, Total: version}
+	k := New(Config{Cores: 1, Limit: version, Usage: func() Usage { return usage }, Budget: budget.New(1, 1, func() budget.Sample { return budget.Sample{Idle: 1} })})
+	k.setBlocks(must.Get(mapBlocks(2 * version)))
+	defer k.blocks.unmap()
+	for k.blocks.size() < version {
+		must.Get(k.look())
+	}
+	k.policy.grewAt = time.Time{} // Blue started long ago.
+	usage.Changing, usage.Paced = true, true
+	for usage.Total < 2*version {
+		k.Give(step)
+		usage.Total += step
+		given := k.blocks.size()
+		must.Get(k.look())
+		if want := 2*version - usage.Total; given != want || k.blocks.size() != want {
+			t.Fatalf("the reserve holds %d bytes after a step and %d after a look, want %d", given, k.blocks.size(), want)
+		}
+	}
+}

@@ -66,6 +66,8 @@ type policy struct {
 	slowBlocks int
 	// reported is set when backed is known to be too high.
 	reported bool
+	// stoppedAt is when the processes were last seen to be stopped, or zero while they run.
+	stoppedAt time.Time
 }
 
 // A target is what the keeper should do until it next looks.
@@ -75,6 +77,18 @@ type target struct {
 	// fresh is set if there are free pages that the hypervisor has not yet been told of.
 	fresh bool
 	next  time.Duration
+}
+
+// setStopped keeps leadTime from running while the processes are stopped. One that
+// takes memory as it goes on must find some free, however long it has rested.
+func (p *policy) setStopped(now time.Time, stopped bool) {
+	if !p.stoppedAt.IsZero() && p.stoppedAt.Sub(p.grewAt) < leadTime {
+		p.grewAt = p.grewAt.Add(now.Sub(p.stoppedAt))
+	}
+	p.stoppedAt = time.Time{}
+	if stopped {
+		p.stoppedAt = now
+	}
 }
 
 func (p *policy) decide(now time.Time, u Usage, held int64) target {
@@ -106,6 +120,8 @@ func (p *policy) decide(now time.Time, u Usage, held int64) target {
 	p.backed = min(p.backed, 2*p.peak+slack)
 	t := target{most: 2*p.peak + slack - u.Total, fresh: u.Total+held <= p.backed-blockSize, next: steadyEvery}
 	switch {
+	case !p.stoppedAt.IsZero():
+		t.next = changingEvery
 	case growing && now.Equal(p.grewAt) && (!u.Paced || p.outrun > 0):
 		t.next = growingEvery
 	case growing:

@@ -144,3 +144,20 @@ func TestAPacedProcessGetsASmallLeadUntilItUsesItUp(t *testing.T) {
 		}
 	}
 }
+
+func TestAStopProlongsALeadButBeginsNone(t *testing.T) {
+	m := newMachine()
+	m.wait(1000)
+	lead := func(after time.Duration, stopped bool) int64 {
+		m.setStopped(m.now.Add(after), stopped)
+		return 900 - m.after(after, true, 1000, 100)
+	}
+	lead(time.Millisecond, true)
+	if got := lead(2*leadTime, false); got != leadPerCore/mib {
+		t.Errorf("a process that was stopped as it grew finds %d MiB free", got)
+	}
+	lead(leadTime, true)
+	if got := lead(2*leadTime, false); got != 0 {
+		t.Errorf("%d MiB are free for one that had ceased to grow", got)
+	}
+}
