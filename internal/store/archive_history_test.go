@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -63,6 +64,28 @@ func TestAContinuousBackupRestoresTheMiddleOfAShardsRemoval(t *testing.T) {
 	if r.wantAsOf(c.store(), middle); len(contents(t, c.store(), "kept")) != len(kept) {
 		t.Error("records are missing from the restored store")
 	}
+}
+
+func TestAGapInAContinuousBackupIsNeverPassedOverInSilence(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.addShard(1, "")
+	a, r := c.startBackup(c.backupDirectory()), &rounds{t: t, client: c.client(pki.Process)}
+	r.run(1)
+	before, plan := a.awaitShipped(), a.plan
+	a.plan = kv.BackupPlan{}
+	must.Eventually(t, "the backup has stopped", func() bool { return a.progress(0) == kv.BackupProgress{} })
+	r.run(2)
+	a.plan = plan
+	wantValues(t, a.tablesAt(a.awaitShipped(), "rounds"), "3", roundKeys()...)
+	if err := a.restoreInto(t.Context(), c, restore.Store{At: before, Replace: true}); !errors.Is(err, restore.ErrLoss) {
+		t.Errorf("a restore to before the gap gave %v", err)
+	}
+	err := a.restoreInto(t.Context(), c, restore.Store{At: r.committed[1], Replace: true, AcceptLoss: true})
+	if err == nil || !strings.Contains(err.Error(), "does not have every shard") {
+		t.Errorf("a restore into the gap gave %v", err)
+	}
+	wantValues(t, r.client, "3", roundKeys()...)
 }
 
 func TestAContinuousBackupIsNotRestoredIntoPostgres(t *testing.T) {

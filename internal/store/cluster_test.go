@@ -149,11 +149,7 @@ func (c *cluster) addShard(count int, database string) []*server {
 // beginGeneration does what the manager does for `shard resume`.
 func (c *cluster) beginGeneration(ctx context.Context) error {
 	next := kv.Generation{Number: c.generations.Add(1), Map: c.manager.Map()}
-	var shards []int
-	for i := range next.Map.Shards {
-		shards = append(shards, i)
-	}
-	return c.manager.Begin(ctx, next, shards, func(int) bool { return true })
+	return c.manager.Begin(ctx, next, next.Map.Present(), func(int) bool { return true })
 }
 
 func (c *cluster) stopped(shard int) bool {

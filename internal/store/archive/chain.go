@@ -137,26 +137,26 @@ func (a *Archive) putFile(ctx context.Context, chain, path string, present []str
 	}
 	defer file.Close()
 	digest := sha256.New()
-	size, err := io.Copy(digest, &gentleReader{ctx: ctx, from: file})
+	size, err := io.Copy(digest, &gentleReader{ctx: ctx, ReadSeeker: file})
 	hash = hex.EncodeToString(digest.Sum(nil))
 	if _, has := slices.BinarySearch(present, chain+filesFolder+hash); has || err != nil {
 		return hash, err
 	}
-	return hash, a.upload(ctx, chain+filesFolder+hash, &gentleReader{ctx: ctx, from: io.NewSectionReader(file, 0, size)}, size)
+	return hash, a.upload(ctx, chain+filesFolder+hash, &gentleReader{ctx: ctx, ReadSeeker: io.NewSectionReader(file, 0, size)}, size)
 }
 
 // A gentleReader makes the work that it feeds rest between short stints.
 type gentleReader struct {
-	ctx    context.Context
-	from   io.Reader
-	rester pace.Rester
+	io.ReadSeeker // The client of a bucket repeats an upload only if it can seek.
+	ctx           context.Context
+	rester        pace.Rester
 }
 
 func (r *gentleReader) Read(p []byte) (int, error) {
 	if r.rester.Rest(uploadRest); r.ctx.Err() != nil {
 		return 0, r.ctx.Err()
 	}
-	return r.from.Read(p)
+	return r.ReadSeeker.Read(p)
 }
 
 // filesOf returns the hashes of a base's files, by their names.
