@@ -23,8 +23,8 @@ const (
 	// peerTimeout bounds a round or a question. What it cuts short is found by the hunt.
 	peerTimeout = 3 * time.Second
 	// A shard that has transactions hunts every huntEvery, and any other in one period of idleHunts.
-	huntEvery = 2 * time.Second
-	idleHunts = 30
+	huntEvery = kv.MaxTxnTime
+	idleHunts = 12
 	// After each page, a hunt rests for huntRest times as long as that took to read.
 	huntRest = 50
 )

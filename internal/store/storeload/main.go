@@ -42,7 +42,7 @@ func main() {
 	flag.StringVar(&o.save, "save", "", "back the filled store up to this file, as for a trial to start from")
 	flag.StringVar(&o.upkeep, "upkeep", "", "a list of add, remove, sweep and expire, done in turn to the filled records after each second report")
 	flag.DurationVar(&o.wake, "wake", 0, "how long a pause lasts; by default, to the end")
-	flag.StringVar(&o.cpus, "cpus", "", "CPUs for the whole shard, as for taskset")
+	flag.StringVar(&o.cpus, "cpus", "", "CPUs for the servers, as for taskset; a slash begins the next shard's")
 	flag.StringVar(&o.profile, "profile", "", "directory for the servers' CPU profiles")
 	flag.IntVar(&o.rate, "rate", 50000, "operations a second")
 	flag.IntVar(&o.clients, "clients", 16, "clients, each with its own connections")

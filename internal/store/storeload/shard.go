@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"runtime/pprof"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -101,7 +102,9 @@ func (s *shard) start(ctx context.Context, o options) (err error) {
 		return err
 	}
 	s.dialer = &rpc.Dialer{Credential: credential}
+	cpus := strings.Split(o.cpus, "/")
 	for i := 0; i < o.shards && err == nil; i++ {
+		o.cpus = cpus[i%len(cpus)]
 		err = s.addShard(ctx, o)
 	}
 	return err
