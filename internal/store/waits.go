@@ -63,8 +63,8 @@ func (w *lockWaits) takeRead(j *job) bool {
 	return waits
 }
 
-// add takes a job that a batch has found blocked. Only the goroutine that runs the batches calls
-// add and wake, so a job cannot miss the resolution of the lock that it met.
+// add takes a job that a batch has found blocked. It is called before that batch or any later
+// one calls wake, so a job cannot miss this server's resolution of the lock that it met.
 func (w *lockWaits) add(ctx context.Context, j *job) {
 	if !j.waits() {
 		j.end(nil)
@@ -131,6 +131,7 @@ func (w *lockWaits) watch(ctx context.Context, key kv.Key) {
 			w.watchers.Go(func() {
 				defer asking.Store(false)
 				w.endAborted(key, w.unblock(ctx, key, waiters))
+				w.wake([]kv.Key{key}) // On PostgreSQL, another server may have resolved the lock.
 			})
 		}
 		for _, j := range w.take(key, func(j *job) bool { return closing || time.Since(j.blockedAt) >= maxWait }) {

@@ -43,6 +43,7 @@ func (w *world) newGeneration() {
 func (w *world) txnClient(host string) *kv.Client {
 	client := w.newClient(pki.Process, w.network.Join(w.Context(), host, nearby))
 	client.SetMap(must.Have(w.operator().Stores(w.Context()))(w))
+	go (&machine{node: client, client: client}).followMap(w.Context(), w.operator(), time.Second)
 	return client
 }
 
@@ -131,7 +132,7 @@ func runTransactions(t *testing.T, seed int) {
 		clients.Go(func() { keepTransacting(ctx, s, second, histories) })
 	}
 	fault := func() {
-		group := pick(w, w.shards...)
+		group := pick(w, slices.DeleteFunc(slices.Clone(w.shards), func(group []*server) bool { return group == nil })...)
 		pick(w, func() { w.restart(group) }, func() { w.cutOff(pick(w, group...).address) }, func() { w.cutOff("machine-0") }, func() {
 			w.note("%v crash together", addresses(group))
 			for _, s := range group {
@@ -140,13 +141,14 @@ func runTransactions(t *testing.T, seed int) {
 			for _, s := range group {
 				w.start(s)
 			}
+			w.awaitTrusted(group)
 		})()
 	}
 	for round := range 4 {
 		w.serve()
 		finish := func() {}
 		if round%2 == 1 {
-			finish = w.beginAddShard()
+			finish = w.beginChange()
 			w.wait(time.Second)
 		}
 		fault()
