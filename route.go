@@ -38,7 +38,7 @@ func Mount[T any](pattern string, handler func(T) http.Handler, options ...Route
 		for _, option := range options {
 			option.apply(&r)
 		}
-		m.Keyed = m.Keyed || r.KeyParam != ""
+		m.Keyed = m.Keyed || r.KeyParam != "" && !r.HasKeyMethod
 		m.Routes = append(m.Routes, r)
 	}}
 }
@@ -46,7 +46,14 @@ func Mount[T any](pattern string, handler func(T) http.Handler, options ...Route
 // KeyParam sends each request to the replica that owns the value of the named
 // path wildcard or query parameter. It makes the module keyed; see BindKeyed.
 func KeyParam(name string) RouteOption {
-	return RouteOption{func(r *decl.Route) { r.KeyParam = name }}
+	return RouteOption{func(r *decl.Route) { r.KeyParam, r.HasKeyMethod = name, false }}
+}
+
+// KeyParamOf says that the handler calls a method of a keyed module, with the value of the named path
+// wildcard or query parameter as its key. The runtime then tries to place the two modules together, and a request
+// that must go to another machine goes to that key's owner, where the call is local. It is only a hint, and makes no module keyed.
+func KeyParamOf[A, R any](method Contract[A, R], name string) RouteOption {
+	return RouteOption{func(r *decl.Route) { r.KeyParam, r.KeyMethod, r.HasKeyMethod = name, method.method, true }}
 }
 
 // Timeout bounds a request, streams included. An old version may have to wait

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"sync"
 	"testing"
 
@@ -171,4 +172,19 @@ func TestAMoveBreaksOffOnlyTheStreamsThatItCancels(t *testing.T) {
 		})
 	}
 	group.Wait()
+}
+
+func TestARouteMayNameTheKeyOfAMethodThatItCalls(t *testing.T) {
+	owner := placewell.Define("owner", placewell.New[empty], placewell.BindKeyed(inner,
+		func(_ *empty, _ context.Context, n int) (int, error) { return n, nil }, strconv.Itoa))
+	front := placewell.Define("front", placewell.New[empty], placewell.Route("GET /{n}", func(_ *empty, w http.ResponseWriter, r *http.Request) {
+		w.WriteHeader(must.Get(inner.Call(r.Context(), must.Get(strconv.Atoi(r.PathValue("n"))))))
+	}, placewell.KeyParamOf(inner, "n")))
+	everywhere(t, func(t *testing.T, p *program) {
+		for status := 200; status < 204; status++ {
+			if got := fetch(t, fmt.Sprint(p.URL, "/", status)); got != (answer{status, "done", ""}) {
+				t.Errorf("key %d gave %v", status, got)
+			}
+		}
+	}, front, owner)
 }

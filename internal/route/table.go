@@ -21,6 +21,8 @@ type table struct {
 	// entries is by route, and calls by route and then method.
 	entries [][]control.Share
 	calls   [][][]control.Share
+	// keyedEntries is by route.
+	keyedEntries []*keyedEntry
 }
 
 func (r *Router) newTable(routes *control.Routes, peers *control.Peers, byShape []pool) *table {
@@ -30,6 +32,7 @@ func (r *Router) newTable(routes *control.Routes, peers *control.Peers, byShape 
 		holders: make([]pool, len(program.Modules)),
 		calls:   make([][][]control.Share, len(program.Routes)),
 	}
+	t.keyedEntries = keyedEntries(program, routes)
 	for shape := range byShape {
 		for _, module := range routes.Shapes[shape].Modules {
 			t.holders[module].links = append(t.holders[module].links, byShape[shape].links...)
@@ -81,7 +84,11 @@ func (t *table) delay(route int) time.Duration {
 // pick returns a usable peer for the target that is not in tried, or nil.
 func (r *Router) pick(target Target, tried []*link) *link {
 	t := r.table.Load()
-	if target.Keyed {
+	if r.hasKeyModule(target) {
+		if l := r.entrance(t, target, tried); l != nil {
+			return l
+		}
+	} else if target.Keyed {
 		var buffer [maxOwners]*link
 		hash := keyHash(target.Module, target.Key)
 		if len(tried) == 0 {

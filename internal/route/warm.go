@@ -233,5 +233,10 @@ func (r *Router) picksOwners(module int) bool {
 	if r.config.Self != 0 {
 		return program.Modules[module].Keyed
 	}
-	return slices.ContainsFunc(program.Routes, func(route control.Route) bool { return route.Module == module && route.KeyParam != "" })
+	return slices.ContainsFunc(program.Routes, func(route control.Route) bool {
+		if route.KeyModule != "" {
+			return route.KeyModule == program.Modules[module].Name
+		}
+		return route.Module == module && route.KeyParam != ""
+	})
 }

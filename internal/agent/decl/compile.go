@@ -40,6 +40,7 @@ func Compile(modules []*Module) (*Program, error) {
 		c.add(m)
 	}
 	c.checkAttemptHeaders()
+	c.findKeyModules()
 	if err := errors.Join(c.problems...); err != nil {
 		return nil, err
 	}
@@ -135,6 +136,27 @@ func (c *compiler) claim(what string, m *Module) error {
 	}
 	c.owners[what] = m.Name
 	return nil
+}
+
+// findKeyModules comes after all modules are added, since a route may name a later one's method.
+func (c *compiler) findKeyModules() {
+	for i, r := range c.Routes {
+		if !r.HasKeyMethod {
+			continue
+		}
+		if r.KeyMethod == nil || r.KeyParam == "" {
+			c.problems = append(c.problems, fmt.Errorf("route %q: KeyParamOf needs a contract that Method made, and a name", r.Pattern))
+			continue
+		}
+		described := &c.Description.Routes[i]
+		// A test may leave the method out, or bind it to a fake. The route then has no key.
+		method := slices.IndexFunc(c.Description.Methods, func(m control.Method) bool { return m.Name == r.KeyMethod.Name })
+		if method < 0 || !c.Modules[c.Description.Methods[method].Module].Keyed {
+			described.KeyParam = ""
+			continue
+		}
+		described.KeyModule = c.Modules[c.Description.Methods[method].Module].Name
+	}
 }
 
 // registeredAt matches the part of ServeMux's complaints that points at this file.

@@ -47,7 +47,10 @@ type Module struct {
 // Route is a declared HTTP route.
 type Route struct {
 	control.Route
-	Handler func(impl any) http.Handler
+	// KeyMethod, if HasKeyMethod, is the method whose module becomes the KeyModule.
+	KeyMethod    *Method
+	HasKeyMethod bool
+	Handler      func(impl any) http.Handler
 }
 
 // Task is work that a module does outside any request.

@@ -8,6 +8,7 @@ package control
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/release"
@@ -102,6 +103,14 @@ func (p *Program) ModuleName(module int) string {
 	return p.Modules[module].Name
 }
 
+// KeyModule returns the number of a route's KeyModule, or -1 if it has none.
+func (p *Program) KeyModule(route int) int {
+	if p.Routes[route].KeyModule == "" {
+		return -1
+	}
+	return slices.IndexFunc(p.Modules, func(m Module) bool { return m.Name == p.Routes[route].KeyModule })
+}
+
 // Module holds a module's constraints.
 type Module struct {
 	Name     string
@@ -128,6 +137,9 @@ type Route struct {
 	// KeyParam, if set, names the path wildcard or query parameter whose value
 	// picks the owner, in a keyed module, at which the request enters.
 	KeyParam string
+	// KeyModule, if set, names the module in which KeyParam picks an owner. The request enters there only
+	// while every process of that module runs the route's too. Otherwise it enters as if it had no key.
+	KeyModule string `cbor:",omitempty"`
 	// Timeout bounds a request, streams included.
 	Timeout time.Duration
 	// Atomic makes each request one transaction.

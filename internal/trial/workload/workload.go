@@ -160,6 +160,21 @@ func (w *Workload) ScaleTime(f float64) {
 	}
 }
 
+// KeyMethod returns a method of the one sharded module that a route's entry calls, if it always calls that, and only once.
+// Such a call has the request's key.
+func (r *Route) KeyMethod() (method *Method) {
+	for _, c := range r.Method.Calls {
+		if !c.Method.Module.Sharded {
+			continue
+		}
+		if method != nil || c.Times != 1 || c.Percent != 100 {
+			return nil
+		}
+		method = c.Method
+	}
+	return method
+}
+
 // DropState leaves out state operations and idempotency keys.
 func (w *Workload) DropState() {
 	w.Tables, w.Counters = nil, nil

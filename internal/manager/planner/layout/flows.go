@@ -80,10 +80,10 @@ func (m *Model) land(i int, earlier *Flows) {
 		appeal = func(k int) float64 { return earlier.Arrivals[i*kinds+k] }
 	}
 	var total float64
-	for _, k := range m.holders[n.module] {
+	for _, k := range m.holders[n.among] {
 		total += appeal(k)
 	}
-	for _, k := range m.holders[n.module] {
+	for _, k := range m.holders[n.among] {
 		part := appeal(k) / total
 		f.Arrivals[i*kinds+k] = part * f.inbound[i]
 		f.Runs[i*kinds+k] += part * f.inbound[i]

@@ -1,6 +1,9 @@
 package layout
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // tie is the difference below which two costs are equal.
 const tie = 1e-9
@@ -44,7 +47,9 @@ type modelNode struct {
 	cpu           float64
 	keyed         bool
 	// even is set if remote calls cannot be steered to one kind.
-	even  bool
+	even bool
+	// among is the module whose kinds can take its runs. It is not its own if it runs at the owners of its KeyModule.
+	among int
 	edges []modelEdge
 }
 
@@ -52,6 +57,7 @@ type modelEdge struct {
 	to, module  int
 	times       float64
 	cpu, cost   float64 // of one remote call: its CPU, and its weight in the total
+	atOwner     bool    // the caller runs at the owner of the key
 	keyed, away bool    // away: never local, because one end is isolated
 }
 
@@ -79,7 +85,7 @@ func NewModel(rules *Rules, traffic *Traffic) *Model {
 		isolated := rules.Modules[node.Module].Isolated
 		n := modelNode{
 			route: node.Route, module: node.Module, cpu: node.CPU/traffic.Call + node.Operations*Operation,
-			keyed: node.Keyed, even: node.Keyed || isolated,
+			keyed: node.Keyed, even: node.Keyed || isolated, among: node.Module,
 		}
 		for _, edge := range node.Edges {
 			to := traffic.Nodes[edge.To]
@@ -122,6 +128,25 @@ func (m *Model) index(l Layout) {
 	if size := len(m.nodes) * len(l); len(m.cost) < size {
 		m.cost = make([]float64, size)
 	}
+	for _, entry := range m.Traffic.Entries {
+		if owners := m.Traffic.Nodes[entry].KeyModule; owners != nil {
+			m.aim(&m.nodes[entry], *owners)
+		}
+	}
+}
+
+// aim decides, as a router does, whether a handler runs at the owners of another module's keys.
+func (m *Model) aim(n *modelNode, owners int) {
+	isolated := m.Rules.Modules[n.module].Isolated
+	lacks := func(k int) bool { return !m.held[n.module*len(m.layout)+k] }
+	n.keyed = !isolated && !m.Rules.Modules[owners].Isolated && m.replicas[owners] > 0 && !slices.ContainsFunc(m.holders[owners], lacks)
+	n.even, n.among = n.keyed || isolated, n.module
+	if n.keyed {
+		n.among = owners
+	}
+	for j := range n.edges {
+		n.edges[j].atOwner = n.keyed && n.edges[j].module == owners
+	}
 }
 
 // solve fills in cost and reach. prices, if given, charges for each kind's CPU.
@@ -131,7 +156,7 @@ func (m *Model) solve(prices []float64) (total float64) {
 	for i := len(m.nodes) - 1; i >= 0; i-- {
 		n := &m.nodes[i]
 		best, mean := math.Inf(1), 0.0
-		for _, k := range m.holders[n.module] {
+		for _, k := range m.holders[n.among] {
 			var price, cost float64
 			if prices != nil {
 				price = prices[k] * m.share[n.route]
@@ -157,7 +182,7 @@ func (m *Model) solve(prices []float64) (total float64) {
 		case m.replicas[n.module] == 0:
 			best = 0
 		case n.even:
-			best = mean / float64(m.replicas[n.module])
+			best = mean / float64(m.replicas[n.among])
 		}
 		m.reach[i] = best
 	}
@@ -178,6 +203,8 @@ func (m *Model) localPart(e *modelEdge, k int) float64 {
 	switch {
 	case e.away || !m.held[e.module*len(m.layout)+k]:
 		return 0
+	case e.atOwner:
+		return max(min(1/e.times, 1), 1/float64(m.replicas[e.module])) // further calls are taken to have other keys
 	case e.keyed:
 		return 1 / float64(m.replicas[e.module])
 	}
@@ -190,10 +217,10 @@ func (m *Model) entryPart(route, k int) float64 {
 	i := m.Traffic.Entries[route]
 	n, kinds := &m.nodes[i], len(m.layout)
 	switch {
-	case !m.held[n.module*kinds+k]:
+	case !m.held[n.among*kinds+k]:
 		return 0
 	case n.keyed:
-		return 1 / float64(m.replicas[n.module])
+		return 1 / float64(m.replicas[n.among])
 	case m.cost[i*kinds+k] <= m.leaving(route, k)+tie:
 		return 1
 	}

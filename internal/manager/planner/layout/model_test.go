@@ -22,6 +22,7 @@ func chain(machines int) (*Rules, *Traffic) {
 }
 
 func TestRemoteCallsAndHops(t *testing.T) {
+	namesKey := func(_ *Rules, t *Traffic) { t.Nodes[0].KeyModule, t.Nodes[1].Keyed = new(1), true }
 	for name, c := range map[string]struct {
 		layout       Layout
 		change       func(*Rules, *Traffic)
@@ -42,6 +43,8 @@ func TestRemoteCallsAndHops(t *testing.T) {
 		"keyed": {
 			Layout{{Count: 4, Modules: SetOf(0, 1, 2)}}, func(_ *Rules, t *Traffic) { t.Nodes[2].Keyed = true }, 2.25, 0,
 		},
+		"at the owner of the key":       {Layout{{Count: 2, Modules: SetOf(0)}, {Count: 2, Modules: SetOf(0, 1, 2)}}, namesKey, 0, 0.75},
+		"an owner that lacks the route": {Layout{{Count: 2, Modules: SetOf(0)}, {Count: 2, Modules: SetOf(1, 2)}}, namesKey, 1, 0.5},
 		"isolated": {
 			Layout{{Count: 4, Modules: SetOf(0, 1, 2)}},
 			func(r *Rules, _ *Traffic) { r.Modules[1].Isolated = true }, 4, 0,

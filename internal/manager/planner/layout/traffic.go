@@ -24,6 +24,8 @@ type Node struct {
 	CPU, Operations float64
 	// Keyed is set if a run happens at its key's owner.
 	Keyed bool
+	// KeyModule, if not nil, is the module at whose owners a handler runs, provided that they all hold its own.
+	KeyModule *int
 	// Echo marks the leaf that stands for a recursive call.
 	Echo  bool
 	Edges []Edge

@@ -63,6 +63,9 @@ func (p *Profile) node(r, method int) layout.Node {
 	node := layout.Node{Route: r, Method: method, Module: module, Keyed: p.program.Modules[module].Keyed}
 	if method == control.Handler {
 		node.Keyed = node.Keyed && p.program.Routes[r].KeyParam != ""
+		if owners := p.program.KeyModule(r); owners >= 0 && owners != module {
+			node.Keyed, node.KeyModule = false, &owners
+		}
 	}
 	node.CPU, node.Operations = p.runCPU(r, method), p.sample(r, method).operations()
 	return node

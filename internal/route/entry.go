@@ -1,0 +1,66 @@
+package route
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+
+	"github.com/placewell/placewell/internal/cluster/control"
+)
+
+// A key is busy if it comes again within repeatsPerOwner requests for each owner. However
+// hot it is, its other requests then come to under a fifth of one owner's share.
+const repeatsPerOwner = 2
+
+// A keyedEntry sends a route's requests to the owners in its KeyModule, so that the hop and the keyed call are one round trip.
+type keyedEntry struct {
+	module   int
+	requests atomic.Uint32
+	// seen holds, by a key's hash, the upper half of that hash and the number of its last request.
+	seen [2048]atomic.Uint64
+}
+
+// keyedEntries returns the entries by route. One is nil unless every owner runs the route's module too. The planner's model has the same rule.
+func keyedEntries(program *control.Program, routes *control.Routes) []*keyedEntry {
+	entries := make([]*keyedEntry, len(program.Routes))
+	for i, route := range program.Routes {
+		module := program.KeyModule(i)
+		lacksRoute := func(s control.Shape) bool {
+			return slices.Contains(s.Modules, module) && !slices.Contains(s.Modules, route.Module)
+		}
+		if module >= 0 && !slices.ContainsFunc(routes.Shapes, lacksRoute) {
+			entries[i] = &keyedEntry{module: module}
+		}
+	}
+	return entries
+}
+
+// hasKeyModule reports whether the target is a request whose key is another module's.
+func (r *Router) hasKeyModule(target Target) bool {
+	return target.Keyed && target.Method == control.Handler && r.config.Program.Routes[target.Route].KeyModule != ""
+}
+
+// entrance returns the owner at which such a request should enter, or nil if it must go as one without a key.
+//
+// It stays on a machine that has an owner, since a hop costs no less than the call that it would save. A busy key's
+// requests go to any owner, because the one that can carry all of its calls may not carry all of its handlers.
+func (r *Router) entrance(t *table, target Target, tried []*link) *link {
+	e := t.keyedEntries[target.Route]
+	if e == nil {
+		return nil
+	}
+	holders, hash := t.holders[e.module].links, keyHash(e.module, target.Key)
+	nearest := leastLoaded(holders, target.Route, tried)
+	if nearest == nil || nearest.sameMachine && rand.Float32() >= t.steering.Load().Shed || e.busy(hash, len(holders)) {
+		return nearest
+	}
+	var buffer [maxOwners]*link
+	return leastLoaded(r.owners(t, e.module, hash, tried, buffer[:0]), target.Route, nil)
+}
+
+// busy counts a request, and reports whether its key has come lately.
+func (e *keyedEntry) busy(hash uint64, owners int) bool {
+	number := e.requests.Add(1)
+	last := e.seen[hash%uint64(len(e.seen))].Swap(hash>>32<<32 | uint64(number))
+	return last>>32 == hash>>32 && number-uint32(last) <= uint32(repeatsPerOwner*owners)
+}
