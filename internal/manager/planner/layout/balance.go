@@ -186,7 +186,7 @@ func (f *Flows) tables() [7]*[]float64 {
 func (m *Model) EachSent(f *Flows, from int, visit func(node, kind int, messages float64)) {
 	kinds := len(m.layout)
 	send := func(node int, messages float64) {
-		if messages == 0 || m.nodes[node].keyed {
+		if n := &m.nodes[node]; messages == 0 || n.keyed && n.among == n.module { // busy keys of another module go to partners
 			return
 		}
 		targets, total := m.Targets(f, node), 0.0
