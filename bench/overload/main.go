@@ -1,6 +1,6 @@
 // Overload pushes a running cluster past its capacity, and checks that it keeps working and recovers.
 // It finds the best rate, and then for each run holds 70% of that, sets off a trigger for 10 s,
-// and goes on at 70%. `bench/rig/rig --triggers` runs it, and journal/overload.md has its figures.
+// and goes on at 70%. `bench/rig/rig --triggers` runs it, and journal/overload-connections.md has its figures.
 package main
 
 import (
@@ -123,6 +123,9 @@ func runOne(ctx context.Context, urls []string, w workload.Workload, best float6
 	cost := best / *refusals
 	r.holdable = load <= usualLoad*r.speed
 	r.best, r.possible = best, best*min(load, (r.speed-load*cost)/(1-cost))
+	if r.possible <= 0 {
+		return nil, errors.New("refusals alone would take all of the machines' CPU; use the rig's --haproxy, or a lower --packet-us")
+	}
 	mix := w.Traffic.Phases[0].Mix
 	w.Traffic.Phases = []workload.Phase{
 		{Seconds: before.Seconds(), Load: usualLoad, Mix: mix},
