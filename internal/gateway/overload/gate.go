@@ -27,8 +27,6 @@ const (
 
 	// A gateway stays in a hurry for at most hurryTime after a refusal, and only while it refuses one request in hurryShare.
 	hurryTime, hurryShare = time.Second, 20
-	// The delay that it bears then starts at shortQueue, and is back at longQueue after about hurryFades.
-	hurryFades = 30 * time.Second
 
 	// A test of patience lasts leastTest, which is more than the commonest short timeout. One begins in each testEvery.
 	leastTest, testEvery = 1500 * time.Millisecond, 50 * time.Millisecond
@@ -63,7 +61,7 @@ type Gate struct {
 	// A limit that is too low leaves them idle, and so ends itself.
 	tight bool
 
-	hurriedAt, hurriedUntil, lastArrival clock.Time
+	hurriedUntil, lastArrival clock.Time
 
 	patientUntil, impatientUntil, nextTest clock.Time
 	leftAfter                              time.Duration // how long the last impatient client stayed
@@ -138,7 +136,7 @@ func (g *Gate) hurry(now clock.Time) {
 	if !g.Hurried(now) {
 		g.stayed, g.caughtUpAt = 0, now
 	}
-	g.hurriedAt, g.hurriedUntil = now, now.Add(hurryTime)
+	g.hurriedUntil = now.Add(hurryTime)
 }
 
 // aim is the time in queues for which a line sets its limit, before its share by demand.
@@ -154,7 +152,7 @@ func (g *Gate) bearable(now clock.Time) time.Duration {
 	if !g.Hurried(now) {
 		return longQueue
 	}
-	return min(shortQueue+now.Sub(g.hurriedAt)/(hurryFades/longQueue), longQueue)
+	return shortQueue
 }
 
 // arrive counts a request in a hurry. If it is refused, arrive returns how long to hold it first.

@@ -15,6 +15,8 @@ const (
 	firstPause, longestPause = 2 * time.Second, 16 * time.Second
 	// A demand of up to usualDemand times the usual rate cannot explain an overload.
 	usualDemand = 1.25
+	// A higher one is doubted too, once in longestTrust.
+	longestTrust = time.Minute
 )
 
 // trial ends shedding whose cause has passed.
@@ -23,7 +25,7 @@ const (
 // refusing what the cluster can carry, and only an experiment tells the two apart. So the line excuses the delay
 // that it meets, and admits more. If the delay grows, it was a queue, and the excuse is withdrawn.
 //
-// That lengthens a real queue for a moment, and takes from other gateways. So it is done only when the demand
+// That lengthens a real queue for a moment, and takes from other gateways. So it is done seldom, unless the demand
 // does not explain the shedding: it is about usual, or it is less than the line has served meanwhile.
 type trial struct {
 	excused time.Duration // 0 between trials
@@ -33,19 +35,19 @@ type trial struct {
 	// was last at another level, and since the line began to shed.
 	interval, level, episode tally
 
-	carried   float64 // the highest mean rate of the episode
-	pause     time.Duration
-	notBefore clock.Time
+	carried             float64 // the highest mean rate of the episode
+	pause               time.Duration
+	notBefore, failedAt clock.Time
 }
 
-// observe takes the requests of a period that has ended, and reports whether they have shown that the queue is real.
-func (p *trial) observe(now clock.Time, period tally, w *window, line lineState) (failed bool) {
+// observe takes the requests of a period that has ended.
+func (p *trial) observe(now clock.Time, period tally, w *window, line lineState) {
 	if !line.shedding && p.excused == 0 {
 		*p = trial{}
-		return false
+		return
 	}
 	if p.interval.merge(period); now.Sub(p.interval.start) < trialInterval || p.interval.count < noiseCount {
-		return false
+		return
 	}
 	last := p.interval
 	p.interval = tally{}
@@ -57,7 +59,7 @@ func (p *trial) observe(now clock.Time, period tally, w *window, line lineState)
 	if now.Sub(p.episode.start) >= levelTime {
 		p.carried = max(p.carried, float64(p.episode.count)/now.Sub(p.episode.start).Seconds())
 	}
-	if w.demand.rate >= max(usualDemand*w.rate, p.carried) {
+	if w.demand.rate >= max(usualDemand*w.rate, p.carried) && now.Sub(max(p.episode.start, p.failedAt)) < longestTrust {
 		// The demand explains the shedding. Once it has fallen, a slow route needs time to hear the result.
 		p.notBefore = max(p.notBefore, now.Add(2*w.work+trialInterval/2))
 	}
@@ -68,12 +70,10 @@ func (p *trial) observe(now clock.Time, period tally, w *window, line lineState)
 		}
 	case line.shedding && last.delay() > p.excused+shortQueue/2+last.noise():
 		p.pause = min(max(2*p.pause, firstPause), longestPause)
-		p.excused, p.notBefore = 0, now.Add(p.pause)
-		return true
+		p.excused, p.failedAt, p.notBefore = 0, now, now.Add(p.pause)
 	case last.delay() < p.excused/2-last.noise():
 		p.excused = 0 // the delay has gone
 	}
-	return false
 }
 
 // excusable reports whether the delay has been level, at a height that makes a line shed and that clients can bear.

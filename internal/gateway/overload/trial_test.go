@@ -28,3 +28,14 @@ func TestSheddingEndsWithItsCauseThoughADelayRemains(t *testing.T) {
 		})
 	}
 }
+
+// The delay is there throughout, so the line never carries what it is asked for afterwards, and nothing but a trial can show that it could.
+func TestSheddingEndsThoughTheLoadStaysAboveTheUsual(t *testing.T) {
+	t.Parallel()
+	s := scenario{capacity: 1000, gateways: 2, hops: 2, speed: always(1), disk: during(5, 999, 500, 0)}
+	s.load = func(at time.Duration) float64 { return max(during(0, 10, 0.05, 0.7)(at), during(10, 20, 1.5, 0)(at)) }
+	record := s.run(0, 130)
+	if all, late := sum(record), sum(record[110:]); all.refused == 0 || late.refused > 0 {
+		t.Errorf("%d were refused, and %d of them came 90 s after the overload", all.refused, late.refused)
+	}
+}

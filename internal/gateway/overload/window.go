@@ -18,9 +18,8 @@ const (
 	// longQueue is the longest delay through which the floor's rate is kept up. Some delays
 	// are not cured by admitting less: a stall, a slow disk, a busy neighbour.
 	longQueue = 850 * time.Millisecond
-	// The floor rises by floorGrowth of itself in a second, or by a tenth of that once a shedding line is back at its usual rate.
-	// It falls to floorFall of itself, at most once in limitHoldTime. After a fall, or when shedding begins, it rests for floorRest.
-	floorGrowth, floorFall, floorRest = 0.2, 0.5, 30 * time.Second
+	// The floor rises by floorGrowth of itself in a second. It falls to floorFall of itself, at most once in limitHoldTime.
+	floorGrowth, floorFall = 0.2, 0.5
 	// adjustInterval is how often the limit is set, from the requests that have ended.
 	adjustInterval = 50 * time.Millisecond
 	// maxGrowth bounds what one request can say for a higher limit. So a route is
@@ -37,14 +36,13 @@ const (
 // spent in queues, never their latency, since some rightly take seconds.
 //
 // It aims for a short queue, but to one gateway a queue and a delay that load does not cause look
-// the same. So the limit always carries a floor rate, which rises for as long as requests wait, and falls
-// only when most of them meet a delay that is too long to bear. Whatever set a line shedding, it therefore
-// ends up serving all that the cluster can. That takes most of a minute, which a trial cuts to seconds (trial.go).
+// the same. So the limit always carries a floor rate, which rises while requests wait and none is refused. It falls only when
+// most of them meet a delay that is too long to bear. Once a line is shedding, only a trial tells the two apart (trial.go).
 type window struct {
 	since, until clock.Time // there is a limit between them
 	wanted       float64    // in flight, before the share by demand
 	floor        float64    // requests a second
-	fellAt       clock.Time // when the floor last fell, or a trial failed
+	fellAt       clock.Time // when the floor last fell
 	demand       meter      // of the requests that come, admitted or not
 	ended        tally
 	trial        trial
@@ -183,9 +181,7 @@ func (w *window) adjust(now clock.Time, line lineState) {
 	w.ended, w.wanted, w.congested = tally{start: now}, wanted, congested
 	w.queued, w.latency, w.usual = queued, queued+work, min(w.usual, queued)
 	w.moveFloor(now, t, line)
-	if w.trial.observe(now, t, w, line) {
-		w.fellAt = now // a rising floor would only ask the same again
-	}
+	w.trial.observe(now, t, w, line)
 	// A line that was limited from its start knows only the work of requests that failed. If it waited
 	// for the limit to end, it would never make room for a slow route's demand, and would go on shedding.
 	underrated := w.workCount < workSamples && work > w.work+shortQueue
@@ -214,15 +210,11 @@ func (w *window) adjust(now clock.Time, line lineState) {
 
 // moveFloor raises the floor while requests wait, and lowers it under an unbearable delay.
 func (w *window) moveFloor(now clock.Time, t tally, line lineState) {
-	growth := floorGrowth
-	if line.shedding && w.floor >= w.rate {
-		growth /= 10
-	}
 	switch {
 	case !line.anyWaiting:
 	case 2*t.unbearable <= t.count:
-		if now.Sub(w.fellAt) > floorRest {
-			w.floor = min(max(w.floor, w.demand.rate/32)*(1+growth*min(now.Sub(t.start).Seconds(), 1)), 2*w.demand.rate)
+		if !line.shedding {
+			w.floor = min(max(w.floor, w.demand.rate/32)*(1+floorGrowth*min(now.Sub(t.start).Seconds(), 1)), 2*w.demand.rate)
 		}
 	case !line.shedding:
 		w.floor = min(w.floor, w.rate)
