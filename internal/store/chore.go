@@ -67,20 +67,26 @@ type piece struct {
 	rest   time.Duration
 }
 
-// changeInPieces is change for one piece after another, and does not wait for one to commit before
-// the next. A piece with no rest need not wait for the turn.
+// changeInPieces is change for one piece after another. It waits for one to commit before the next only
+// where they would pile up in one transaction, and then rests for as long again. A piece with no rest need not wait for the turn.
 func (s *server) changeInPieces(ctx context.Context, turn restingTurn, pieces []piece) (err error) {
 	var jobs []*job
 	for _, p := range pieces {
-		if p.rest > 0 {
-			err = turn.take(ctx, func() time.Duration { return p.rest })
+		j := &job{ctx: ctx, change: p.change, done: make(chan struct{})}
+		queue := func() (rest time.Duration) {
+			began := time.Now()
+			jobs = append(jobs, j)
+			s.writes.add(j)
+			if s.commitsOneByOne() {
+				<-j.done
+			}
+			return max(p.rest, time.Since(began))
 		}
-		if err != nil {
+		if p.rest == 0 {
+			queue()
+		} else if err = turn.take(ctx, queue); err != nil {
 			break
 		}
-		j := &job{ctx: ctx, change: p.change, done: make(chan struct{})}
-		jobs = append(jobs, j)
-		s.writes.add(j)
 	}
 	for _, j := range jobs {
 		<-j.done
@@ -88,3 +94,6 @@ func (s *server) changeInPieces(ctx context.Context, turn restingTurn, pieces []
 	}
 	return err
 }
+
+// commitsOneByOne reports whether each batch must wait for the last to commit, as in PostgreSQL.
+func (s *server) commitsOneByOne() bool { return s.forwarder.group == nil }

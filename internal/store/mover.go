@@ -49,9 +49,10 @@ func (s *server) runMover(ctx context.Context) {
 // A mover takes a giver through the steps that package shard describes.
 type mover struct {
 	*server
-	move  kv.Move
-	taker int
-	heard time.Time // when the move began, or the taker last took a page
+	move       kv.Move
+	taker      int
+	smallPages bool
+	heard      time.Time // when the move began, or the taker last took a page
 }
 
 func (m *mover) run(ctx context.Context) error {
@@ -94,6 +95,7 @@ func (m *mover) handOver(ctx context.Context) error {
 		return err
 	}
 	progress, err := m.send(ctx, shard.Opening(m.move))
+	m.smallPages = progress.SmallPages
 	if err == nil && !progress.Granted && shard.Copying(progress.Cursor) {
 		progress, err = m.copyRows(ctx, progress.Cursor)
 	}
@@ -143,9 +145,9 @@ func (m *mover) readPage(ctx context.Context, cursor []byte) (page kv.Transfer, 
 		if v.Move() != m.move || v.Granted(m.move) != nil {
 			return
 		}
-		page, caughtUp = v.Transfer(cursor)
+		page, caughtUp = v.Transfer(cursor, m.smallPages)
 		for size := len(page.Rows); shard.Copying(endOf(page)) && size < callBytes && len(page.Following) < pagesPerCall-1; {
-			next, _ := v.Transfer(endOf(page))
+			next, _ := v.Transfer(endOf(page), m.smallPages)
 			page.Following, size = append(page.Following, next), size+len(next.Rows)
 		}
 	})
@@ -181,7 +183,7 @@ func (m *mover) send(ctx context.Context, page kv.Transfer) (kv.Progress, error)
 // take serves kv.OpTransfer.
 func (s *server) take(ctx context.Context, page kv.Transfer) (progress kv.Progress, err error) {
 	s.peers.Witness(page.Instant)
-	defer func() { progress.Instant = s.seen.Instant() }()
+	defer func() { progress.Instant, progress.SmallPages = s.seen.Instant(), s.commitsOneByOne() }()
 	var rejected error
 	if len(page.From) == 0 {
 		err = s.change(ctx, func(b *shard.Batch) { progress, rejected = b.Expect(page.Move) })

@@ -44,6 +44,8 @@ type Progress struct {
 	Cursor []byte
 	// Taken means that this very transfer was applied, and Granted that the taker owns the slots.
 	Taken, Granted bool
+	// SmallPages is set by a taker whose writes wait for the whole commit of each page.
+	SmallPages bool
 	// Aged is a time of the giver's. Each expiring record that the taker has is at least as old as it was then.
 	Aged    uint64
 	Instant Instant

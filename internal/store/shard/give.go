@@ -24,10 +24,11 @@ import (
 // All progress is in the two shards' rows, so any server can go on. A new generation starts the copy again.
 
 const (
-	// moveWidth is the most slots in a move. It keeps the logged writes to a small share of the shard's.
-	moveWidth = 1024
+	// moveWidth is the most slots in a move. It keeps the logged writes few, but each move costs a commit for each space.
+	moveWidth = 4096
 	// The size of a page, which the taker's writes queue behind. It may go over by a few rows.
 	transferRows  = 1024
+	smallPageRows = 128
 	transferBytes = 256 << 10
 	// transferSpaces is how many spaces a page may span, and fetchedRows how many logged keys are read at once.
 	transferSpaces = 16
@@ -93,11 +94,11 @@ func Opening(move kv.Move) kv.Transfer { return kv.Transfer{Move: move, To: []by
 func Copying(cursor []byte) bool { return strings.HasPrefix(string(cursor), recordTag) }
 
 // Transfer returns the page at a cursor of the shard's Move, and whether it reaches the end of the log.
-func (v *View) Transfer(cursor []byte) (page kv.Transfer, caughtUp bool) {
+func (v *View) Transfer(cursor []byte, small bool) (page kv.Transfer, caughtUp bool) {
 	s := &v.settings
 	page = kv.Transfer{Move: v.Move(), From: cursor, Time: v.now(), Revision: v.head.revision, Floor: s.floor}
 	if Copying(cursor) {
-		v.packRows(&page)
+		v.packRows(&page, small)
 	} else {
 		caughtUp = v.packChanges(&page)
 	}
@@ -107,9 +108,13 @@ func (v *View) Transfer(cursor []byte) (page kv.Transfer, caughtUp bool) {
 	return page, caughtUp
 }
 
-func (v *View) packRows(page *kv.Transfer) {
+func (v *View) packRows(page *kv.Transfer, small bool) {
+	room := transferRows
+	if small {
+		room = smallPageRows
+	}
 	page.To = page.From
-	for spaces, room := 0, transferRows; spaces < transferSpaces && room > 0 && len(page.Rows) < transferBytes; spaces++ {
+	for spaces := 0; spaces < transferSpaces && room > 0 && len(page.Rows) < transferBytes; spaces++ {
 		from, to := v.NextRows(page.Move.Span, string(page.To))
 		if from == "" {
 			page.To = []byte(numberedKey(changeTag, page.Move.ID))

@@ -79,7 +79,7 @@ func (m *mover) send(page kv.Transfer, caughtUp bool) {
 
 func (m *mover) read(move kv.Move, cursor []byte) {
 	if v := NewView(m.from, nil); v.Move() == move && v.Granted(move) == nil {
-		page, caughtUp := v.Transfer(cursor)
+		page, caughtUp := v.Transfer(cursor, false)
 		m.from.check(v.Err())
 		m.next = func() { m.send(page, caughtUp) }
 	}

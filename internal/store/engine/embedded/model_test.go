@@ -183,6 +183,7 @@ func TestScansSortTheVersionsAndStillShowTheirOwnMoment(t *testing.T) {
 		maps.DeleteFunc(model, func(key string, _ []byte) bool { return next.DropFrom <= key && key < next.DropTo })
 		for range runLength / 3 {
 			row := engine.Row{Key: key()}
+			row.New = model[row.Key] == nil
 			if delete(model, row.Key); random.IntN(3) > 0 {
 				row.Value, model[row.Key] = next.stamp, next.stamp
 			}

@@ -37,13 +37,16 @@ func (at memorySnapshot) scan(into *lowestRows) {
 }
 
 func (l layer) scanLane(into *lowestRows, rows rowLog, lane []int32, runs []sortedRun) {
-	add := func(number int32) (belowEnd bool) {
+	add := func(number int32) (more bool) {
+		if rows.undone(number, l.limit) {
+			return true
+		}
 		key, value := rows.row(number)
-		belowEnd = string(key) < into.to
-		if belowEnd && string(key) >= into.from && !hides(l.drops, key, number) {
+		more = string(key) < into.to
+		if more && string(key) >= into.from && !hides(l.drops, key, number) {
 			into.add(engine.Row{Key: string(key), Value: value})
 		}
-		return belowEnd
+		return more
 	}
 	for _, number := range slices.Backward(lane[len(runs)*runLength:]) {
 		add(number)

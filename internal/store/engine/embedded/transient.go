@@ -53,7 +53,7 @@ func (g *generation) undo(key []byte) {
 }
 
 // undone reports whether a version has no effect on the state below limit.
-func (g *generation) undone(number, limit int32) bool {
+func (g *rowLog) undone(number, limit int32) bool {
 	at := atomic.LoadInt32(&g.versions[number].undoneAt)
 	return at != 0 && at < limit
 }

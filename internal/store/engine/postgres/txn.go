@@ -45,7 +45,7 @@ const (
 			FROM placewell_rows WHERE key >= $1 AND key < $2 ORDER BY key LIMIT $3
 		) page WHERE before < $4 ORDER BY key`
 	// endOfDrop keeps a drop to about a millisecond of work.
-	endOfDrop  = `SELECT key, ''::bytea FROM placewell_rows WHERE key >= $1 AND key < $2 ORDER BY key OFFSET 1024 LIMIT 1`
+	endOfDrop  = `SELECT key, ''::bytea FROM placewell_rows WHERE key >= $1 AND key < $2 ORDER BY key OFFSET 256 LIMIT 1`
 	dropRows   = `DELETE FROM placewell_rows WHERE key >= $1 AND key < $2`
 	deleteRows = `DELETE FROM placewell_rows WHERE key = ANY($1)`
 	putRows    = `INSERT INTO placewell_rows SELECT * FROM unnest($1::bytea[], $2::bytea[])
