@@ -30,16 +30,20 @@ bytes once more, and compresses and hashes them.
     go run ./internal/store/storeload -cpus 24-27 -fill 5000000 -size 100 -rate 25000 -duration 60s -backup
 
 Three replicas shared four cores, and the load and the restore had four more. The target was a directory on the replicas' disk. The host was shared, with a load of
-20 to 100, so a p99 is a rough figure. Each p99 is the range of the 5 s periods, leaving out those just after the filling. The load added about 700,000 keys.
+20 to 120, so a p99 is a rough figure. Each p99 is the range of the 5 s periods, leaving out those just after the filling. The load added about 700,000 keys.
 
 | | write p99 ms, before | during the first base | with only the log | the base took | the restore took |
 | --- | --- | --- | --- | --- | --- |
 | Rests between files; one writer of tables | 6.2 to 9.9 | 8.4 to 12.9 | 6.7 to 7.3 | 13.2 s | 14.9 s |
 | Rests within files; three writers | 9.2 to 13.5 | 15.7 to 19.3 | 11.9 to 23.9 | 14.6 s | 17.1 s |
+| The same, on a busier host | 23 to 51 | 23 to 633 | 16 to 220 | 20.7 s | 14.3 s |
+
+The first run lasted 50 s. No write failed in any. **These runs do not show that p99 stays within 1.5 times during a base,** nor that either change gained anything.
+The third had one stall of 0.65 s near the end of its base, and I do not know whether the base or the host's other work caused it.
 
 The second restore spent 4.1 s fetching, 4.5 s restarting the servers, 5.1 s sending rows to the founder, and 3.2 s while the followers copied its files. The restart does not
 grow with the data: much of it is a leader that waits to hand over to servers that are stopping too. **The goal of 500,000 records a second is missed:** these are
-380,000 and 340,000, or 460,000 without the restart. The three steps run one after another, and overlapping them is the next gain.
+340,000 to 400,000, or 460,000 to 540,000 without the restart. The three steps run one after another, and overlapping them is the next gain.
 
 The age of the last restorable instant was sampled on real processes, with two shards, SeaweedFS and 650 keyed requests a second. It was at most 1.04 s in a
 steady state, while each member of one shard was killed, and while a shard was added. It was 1.13 s during a `replace`, and 1.82 s while each member of the other was

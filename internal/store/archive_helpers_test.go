@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -107,8 +108,17 @@ func (r *rounds) run(count int) {
 	r.t.Helper()
 	for want := len(r.committed) + count; len(r.committed) < want; {
 		x := beginIn(r.t, r.client, len(r.committed)*7919%kv.Slots)
-		x.put(fmt.Sprint(len(r.committed)+1), roundKeys()...)
-		must.Pass(r.t, x.commit())
+		var err error
+		for _, key := range roundKeys() {
+			err = errors.Join(err, x.tryPut(key, fmt.Sprint(len(r.committed)+1)))
+		}
+		if err == nil {
+			err = x.commit()
+		}
+		if errors.Is(err, kv.ErrAborted) {
+			continue // On a starved host it may outlast its time, and it has then written nothing.
+		}
+		must.Pass(r.t, err)
 		r.committed = append(r.committed, r.client.Instant())
 	}
 }
