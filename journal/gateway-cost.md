@@ -66,8 +66,8 @@ that ends within 200 ms. In the gateway `http.Request.Header` must not be read, 
 | Load the path's 1,142 hottest lines of code in bulk after each wake-up ([patch](patches/warm-code.patch)) | It ran on half of the machines. The loads took 9 µs, and saved only 1 or 2 |
 | No read that ends in `EAGAIN` | Not built. All of a client's reads take 3.5 µs in the kernel and the system call. Go forgets a socket's readiness as each read begins, so skipping the attempt can lose a pipelined request or a close. Staying inside one read would block `Close` and the handover to net/http |
 | Answer the client from the goroutine that reads the process's reply | Not built. It would save one hand-off of about 4 µs, and be a second copy of the request's end |
-| Send a keyed request to its process while the claim is being written | Not built. The process must wait for the claim, and word of that takes the same hop. Only a receipt from the store to the process would save one trip, for another packet on each booking |
-| Store the answer while it returns | Not built. The client may not have it before it is stored, so the process would write the ledger itself. That saves one trip between machines, but moves the ledger's last step into the user's program |
+| Send a keyed request to its process while the claim is being written | Not built then, but [later](overlapped-claims.md). The process must wait for the claim, and word of that takes the same hop. Only a receipt from the store to the process would save one trip, for another packet on each booking |
+| Store the answer while it returns | Not built then, but [later](overlapped-claims.md). The client may not have it before it is stored, so the process would write the ledger itself. That saves one trip between machines, but moves the ledger's last step into the user's program |
 
 **A wrong guess.** We took a cold request's cost for misses of the instruction cache. But its code loads in 9 µs, and runs little faster afterwards.
 Lost branch prediction would fit that, and would favour inlining. We did not read the processor's counters, so this is not proved.

@@ -45,6 +45,7 @@ Rounds earned the most, but doubled p50. So on a second machine we tried them at
 | `423f477` itself, while the host stalled | 11,084 (14.1) | 10,339 (15.1) |
 
 The stalled pair does not count for `express`. Each cluster finds its own layout, and one run is good to about 7%, so `express` and `lifetime` are not proved to be over the bar.
+Each of the three was later [measured alone](least-path.md#each-part-alone).
 
 ## What the removals cost
 

@@ -9,6 +9,7 @@
 //     overloaded, it is unpinned, waits its turn, and goes back to step 2 (waiting.go).
 //     If the machine is behind with its own packets, it is refused (egress.go).
 //  4. Its key is claimed in the ledger (keyed.go), and it is relayed to a process (serve.go).
+//     The two mostly go side by side, and the process then waits for the claim (overlap.go).
 //  5. Its answer is stored, the lease is read again, and the client is told (reply.go).
 //
 // One mutex guards the rights, the versions and their counts. It is never held
