@@ -37,6 +37,8 @@ var (
 	slots = make(chan bool, 4096)
 
 	booked, unanswered atomic.Int64
+	// failures has the text of each error that has been printed.
+	failures sync.Map
 )
 
 type conn struct {
@@ -84,6 +86,9 @@ func post(o job.Order) string {
 	answer, err := io.ReadAll(response.Body)
 	response.Body.Close()
 	if err != nil || response.StatusCode != http.StatusOK && response.StatusCode != http.StatusGone {
+		if _, shown := failures.LoadOrStore(string(answer), true); !shown {
+			fmt.Printf("a booking was told %s: %q\n", response.Status, answer)
+		}
 		c.Close()
 		return ""
 	}
@@ -214,6 +219,22 @@ func check() bool {
 	return ok
 }
 
+// search returns the highest rate with a p99 under 200 ms. If the first is too high, as on a slow disk, it starts lower.
+func search() (best float64) {
+	for i, rate, misses := 0, *from, 0; i < *steps && misses < 2; i++ {
+		switch {
+		case offer("step", rate) < 200:
+			best, misses = rate, 0
+		case best == 0:
+			rate /= 2
+		default:
+			misses++
+		}
+		rate *= *factor
+	}
+	return best
+}
+
 func main() {
 	flag.Parse()
 	debug.SetGCPercent(400)
@@ -225,14 +246,7 @@ func main() {
 	probe()
 	offer("warm", *from)
 	offer("light", 20)
-	best := 0.0
-	for i, misses := 0, 0; i < *steps && misses < 2; i++ {
-		if rate := *from * math.Pow(*factor, float64(i)); offer("step", rate) < 200 {
-			best, misses = rate, 0
-		} else {
-			misses++
-		}
-	}
+	best := search()
 	if !check() {
 		os.Exit(1)
 	}
