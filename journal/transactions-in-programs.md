@@ -50,7 +50,10 @@ The oldest waiter goes first, so every turn went to a transaction whose 5 s were
 | with three holds and an insert | 620 | 5,000 |
 | with the outbox and the confirmation too | 830 | 4,400 |
 
-Twice PostgreSQL would need about 360 µs in all. Over half of the CPU is the store's. Growing each write's stack at once took stack growth from 3.1% of the whole to 0.9%.
+That first run's final check failed, because of the 200 for a full sailing. In a later one the disk's syncs took ten times as long. PostgreSQL then carried at most 1,690 a second, and
+Placewell 3,300 within the goal, after 66 failures in its warm-up, whose cause was not recorded.
+
+On the fast disk, twice PostgreSQL would need about 360 µs in all. Over half of the CPU is the store's. Growing each write's stack at once took stack growth from 3.1% of the whole to 0.9%.
 Writes that ride in the commit would save most of the locks on one shard, and almost none on 36. A handler could then not answer a shortage itself. They were not built.
 
 Larkspur ran on the rig with a round trip of 1.6 ms, at 133 requests a second on two cores, and with room for the whole program in one process:
