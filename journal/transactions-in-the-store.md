@@ -41,18 +41,22 @@ and an insert side by side, and a commit. Latency is of the whole transaction. E
 | Run | A second | p99 | CPU for each |
 | --- | --- | --- | --- |
 | Transactions that take from one counter, on 4 cores, over loopback | 29,700 | 237 ms | 108 µs |
+| The same in a later build, with 4 clients in place of 16, patched to send 2 ms late | 29,900 | 103 ms | 93 µs |
+| Bookings, one shard on 4 cores, saturated | 11,630 | | 242 µs |
 | Bookings, one shard on one core | 3,960 | 160 ms | 230 µs |
 | The same, nearly saturated | 4,830 | 765 ms | 196 µs |
 | Four shards, on one core each | 9,910 | 134 ms | 335 µs |
 | The same, offered 12,000 | 11,830 | 247 ms | 295 µs |
+| The same again | 11,860 | 116 ms | 271 µs |
 | One shard on PostgreSQL, on 4 cores, saturated | 3,110 | | 453 µs |
 
-So four shards give 2.5 times one within 200 ms, and the goal was 3. One shard resolves in the commit and writes no decision, and its batches are larger.
+So four shards give 2.5 to 3 times one within 200 ms, and met the goal of 3 in one run of two. One shard resolves in the commit and writes no decision, and its batches are larger.
 
 | Change | Effect by itself |
 | --- | --- |
 | Wake four waiters of a freed key, not all | A hot record with 3,000 waiters went from 76 to 236 transactions a second, and with 500 from 264 to 358. |
 | Keep rows that come and go out of Pebble, and out of scans | At 4,000 bookings a second, from 368 to 382 µs each down to 319 to 325. One run of the old code, with ten times the latency and so larger batches, took 306. |
+| Rounds of resolutions five times further apart | From 271 to 265 µs on four shards, which is noise. Not kept. |
 | 2,048 places for each client, not 512 | No gain in `bench/booking`, in one noisy run. Not kept. |
 
 The hunt was guessed to cost nothing. It took 8% of a leader, because a scan passed all the unflushed rows again for each page of deleted locks.
