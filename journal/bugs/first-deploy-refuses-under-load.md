@@ -9,4 +9,7 @@ of what it can later. The refusals are a true overload, and are retryable.
 **No fix was tried,** since the call graph cannot be known before there is traffic. `deploy --traffic` supplies it from another cluster, and the same load is then
 carried at once (`TestSavedTrafficCarriesALargerFleetsPeakAtOnce`).
 
+**A worse fault beside it is fixed.** On the rig, under clients that retry, a first deploy had not been cut after 75 s. It waited for the CPU that refusing those clients took, although
+only its cut could end their retries. A first deploy is now urgent, as the one after a recovery already was (`TestAFirstDeployDoesNotWaitForRoom`).
+
 **Test.** `TestAFirstDeployWithoutSavedTrafficCarriesThePeak` is expected to fail.

@@ -89,11 +89,11 @@ func (s *State) consent(r Request, wall time.Time) schema.Consent {
 	return schema.Consent{Breaking: r.AllowBreaking, Rollback: r.Rollback || again, Erase: r.Erase, Revive: r.Revive, Expire: r.Expire, At: wall}
 }
 
-// IsUrgent reports whether the active rollout must not wait for room. After a Restart nothing serves,
-// and the requests that wait for the cut would pass for an overload that puts it off.
+// IsUrgent reports whether the active rollout must not wait for room. Nothing serves before the first cut, or after a
+// Restart, and the requests that wait for the cut would pass for an overload that puts it off.
 func (s *State) IsUrgent() bool {
 	active := s.Active()
-	return active.Urgent || active.Rollback || s.Restored
+	return active.Urgent || active.Rollback || s.Restored || s.Serving.Version == 0
 }
 
 // Rollout is a Request and its history. Its times are only for people to read.
