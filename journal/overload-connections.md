@@ -45,3 +45,56 @@ Our first guess was that a fixed limit with instant refusals would bound what is
 | Clients count as patient only if refusals outnumber answers seven to one, and only for that overload | A verdict that lasted 15 s. One from an earlier closed loop had a gateway hold a storm, and collapse alone |
 | With patient clients, connections are taken only for about 2 s of waiters | No bound |
 | The listener delays its connections' first acknowledgement | A packet for each connection |
+| A gateway without a lease or a version is under the same gate | Refusing at once, whatever that cost |
+| Trials are the only way out of shedding against a delay, and one runs at least once a minute | Also a floor that crept up after a rest, and a bound on delay that faded |
+
+The line already served the newest first with a bound on the wait, as CoDel with LIFO does. The idea that we took from DAGOR and Breakwater is to shed before the packet is sent. Stock clients
+take no credits, so a saturated gateway only marks its refusals. The shipped HAProxy file and the Go client act on that mark.
+
+## Measured
+
+    bench/rig/rig workloads/larkspur.json --machines 4 --room 2 --memory-scale 0.02 --packet-us 80 --triggers impatient:3
+
+Each cell has the goodput, as a share of what the CPU allows, and the time to recover. It can pass 100%, since an overload batches better than the callers who find the best rate.
+Except where it says "as shipped", we ran a copy of the rig with saved traffic, a shorter warm-up and a higher priority on its cores. Stalls of 60 ms drew no refusal in any run.
+
+| Code, and machines on each core | Half the CPU | 2× | 3× | 2× from the trial's clients |
+| --- | --- | --- | --- | --- |
+| e5d1a87, one, as shipped | 92%, 0 s | 12%, never | 7%, never | |
+| An early form, one | 89%, 1 s | | 106%, 1 s | |
+| Later forms, two | | | 136% and 122%, 1 s | 82%, 86% and 100%, over 10 s |
+| Today's, two | 80%, 0 s | 130%, 1 s | **8%, never** | 93%, over 10 s |
+
+The trial's clients wait 4 s, and retry at once for 10 s without saying so. With a wire that drops packets after 100 ms, v0.6.0 did not recover from their burst in 89 s, and lost leases.
+Today's code recovers in 23 s, and no attempt fails inside the cluster. It serves about 2,400 requests/s meanwhile, of 2,700. The rest of that time goes on their backlog, which nothing tells from new requests.
+
+## What failed
+
+| Tried | Result |
+| --- | --- |
+| No test of patience, but room for waiters that grows slowly ([a sketch](patches/overload-growing-room.patch) on e5d1a87, which lacks its constants) | As good for impatient clients, but 33 and 43% for the trial's |
+| Never ignoring patient clients' connections for a long line | Their burst took 49 s to end |
+| Refusing their connections while the line is long | They dialled 13,000 times a second, and never recovered |
+| Listening for a moment between two refusals, without ignoring first | 1,700 connections were reset, which a client must take as unknown |
+| A floor that returns to the usual rate after 14 s, in place of trials | Four of the model's tests failed |
+| No growth of the floor at all | A slow disk had requests refused |
+
+So the count of mechanisms is still six, though two of the three rules for recovery and the port's own detector are gone.
+
+## Behind HAProxy
+
+A fixed `maxconn` would refuse streams and slow routes with no overload, so the file bounds a rate instead. Goodput here is a share of the whole best rate.
+
+| The file | 3× | 10× |
+| --- | --- | --- |
+| Refuses the excess at random, once gateways say that they are saturated | 47% | |
+| Counts what it sends in 100 ms, and holds a surge's excess until they can say so | 48%. It took gateways that ignored a connection for dead, one after another | |
+| The same, and gateways ignore no proxy's connections (**kept**), at 160 µs a packet | 90%, 1 s | 75%, 1 s, with two machines. It was about 94% from the fourth second |
+
+No lease was lost. Three more runs at 10× do not count, since the generator could not keep up with 5,600 to 12,000 requests/s. Free nginx can count no responses, so its file has no such rule.
+
+## What is still weak
+
+- At 3×, refusals and their acknowledgements take most of the CPU, and each ignored connection comes back a second later. If the host slows a little, that can still end in a collapse.
+- A machine whose packets are seconds behind recovers only when the load falls.
+- None of this has been run on real machines.
