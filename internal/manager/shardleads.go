@@ -33,6 +33,7 @@ func (s *stores) balanceLeads() {
 		for _, move := range balancer.Step(clock.Now(), shards, usage) {
 			s.handOver(ctx, move)
 		}
+		s.avoidUnfit(ctx, shards, usage, balancer.Unfit)
 		s.noticeShortage(balancer.Short(clock.Now()))
 	}
 }
@@ -68,6 +69,22 @@ func (s *stores) handOver(ctx context.Context, move leads.Move) {
 		return
 	}
 	log.Info("moving a shard's lead", "load", fmt.Sprintf("%.2f", move.Before), "expected", fmt.Sprintf("%.2f", move.After))
+}
+
+// avoidUnfit tells each leader of its unfit followers. It waits for no answer, since the next round repeats it.
+func (s *stores) avoidUnfit(ctx context.Context, shards [][]string, usage map[string]kv.Usage, unfit map[string]bool) {
+	for _, servers := range shards {
+		avoided := slices.DeleteFunc(slices.Clone(servers), func(address string) bool { return !unfit[address] })
+		leader := slices.IndexFunc(servers, func(address string) bool { return usage[address].Leading })
+		if len(avoided) == 0 || leader < 0 {
+			continue
+		}
+		go func() {
+			ctx, cancel := context.WithTimeout(ctx, usageGrace)
+			defer cancel()
+			_ = s.client.Avoid(ctx, servers[leader], avoided)
+		}()
+	}
 }
 
 func (s *stores) noticeShortage(shards []int) {

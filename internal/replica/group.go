@@ -260,6 +260,11 @@ func (g *Group) Resign() (yielding bool) {
 	return yielding
 }
 
+// Avoid has a leader commit through other followers than these for a few seconds, if it can.
+func (g *Group) Avoid(addresses []string) error {
+	return g.with(func(c *consensus.Core) { c.Avoid(addresses) })
+}
+
 // HandOver makes a leader hand over to the member at address, or refuses. It does not wait.
 func (g *Group) HandOver(address string) (refusal error) {
 	stopped := g.with(func(c *consensus.Core) { refusal = c.HandOver(address) })

@@ -17,6 +17,7 @@ type replicated interface {
 	Status() replica.Status
 	Resign() bool
 	HandOver(address string) error
+	Avoid(addresses []string) error
 }
 
 func addresses(members []replica.Member) (list []string) {

@@ -32,6 +32,9 @@ func registerLeads(mux *rpc.Mux, group replicated) {
 	kv.OpHandOver.Handle(mux, func(_ context.Context, successor string) (none struct{}, _ error) {
 		return none, group.HandOver(successor)
 	})
+	kv.OpAvoid.Handle(mux, func(_ context.Context, followers []string) (none struct{}, _ error) {
+		return none, group.Avoid(followers)
+	})
 }
 
 func measureUsage(ctx context.Context) kv.Usage {

@@ -21,11 +21,12 @@ const deferBytes = 16 << 10
 
 // followerProgress is what a leader knows of a follower's progress, beside what Raft does.
 type followerProgress struct {
-	logging  pursuit // of its log, after the commit index
-	acked    uint64  // the highest index
-	ackOrder uint64  // when it was acknowledged, among all acknowledgements
-	deferred Envelope
-	bytes    int // in deferred
+	logging    pursuit // of its log, after the commit index
+	acked      uint64  // the highest index
+	ackOrder   uint64  // when it was acknowledged, among all acknowledgements
+	avoidUntil int64   // the tick until which it is prompt only if no other can be
+	deferred   Envelope
+	bytes      int // in deferred
 }
 
 func (c *Core) noteAck(p *peer, m *pb.Message) {
@@ -35,11 +36,24 @@ func (c *Core) noteAck(p *peer, m *pb.Message) {
 	}
 }
 
+// Avoid has a leader commit through other followers than those at the addresses for the next unfitTicks, if it can. It is
+// for followers that lose packets. They keep up, but each relay of theirs that is lost makes a client wait.
+func (c *Core) Avoid(addresses []string) {
+	for _, p := range c.others() {
+		if slices.Contains(addresses, p.address) {
+			p.avoidUntil = c.now + unfitTicks
+		}
+	}
+}
+
 // canDefer reports whether a majority is ahead of the follower in seat.
 func (c *Core) canDefer(seat uint64) bool {
 	p, ahead := &c.peers[seat], 1
 	for other, q := range c.others() {
 		order := cmp.Or(cmp.Compare(q.acked, p.acked), cmp.Compare(p.ackOrder, q.ackOrder))
+		if avoided := c.now < p.avoidUntil; avoided != (c.now < q.avoidUntil) {
+			order = cmp.Compare(p.avoidUntil, q.avoidUntil)
+		}
 		if order > 0 && q.is(isTrusted) && c.present(other, recentTicks) {
 			ahead++
 		}

@@ -66,3 +66,22 @@ func TestAStalledFollowerDelaysCommitsOnlyOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAvoidedFollowerIsPromptOnlyIfItIsNeeded(t *testing.T) {
+	for seed := range uint64(10) {
+		w, leader, run := busy(seed, 3)
+		busiest := func(appends []int) *node { return w.nodes[slices.Index(appends, slices.Max(appends))] }
+		avoided := busiest(run(200))
+		leader.core.Avoid([]string{avoided.address})
+		other := busiest(run(200))
+		if other == avoided {
+			t.Fatalf("seed %d: the avoided follower still gets each append", seed)
+		}
+		other.stalledUntil = w.now + 60*second
+		run(50)
+		proposed := leader.core.last.Index
+		if run(2 * deferFor); w.acknowledged < proposed {
+			t.Errorf("seed %d: nothing commits through the avoided follower", seed)
+		}
+	}
+}

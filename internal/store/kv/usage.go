@@ -16,6 +16,8 @@ var (
 	// OpHandOver asks a leader to hand over to the member with the given address. It does
 	// not wait for that, and is refused if the member cannot take over at once.
 	OpHandOver = rpc.Op[string, struct{}](36)
+	// OpAvoid asks a leader to commit through other followers than the given ones for a few seconds, if it can.
+	OpAvoid = rpc.Op[[]string, struct{}](57)
 )
 
 // Usage is what a server and its host have to spare.
@@ -33,6 +35,12 @@ type Usage struct {
 // Usage asks one server for its usage.
 func (c *Client) Usage(ctx context.Context, address string) (Usage, error) {
 	return callServer(ctx, c, address, OpUsage)
+}
+
+// Avoid tells the leader of a shard which of its followers should send no receipts.
+func (c *Client) Avoid(ctx context.Context, leader string, followers []string) error {
+	_, err := callServerWith(ctx, c, leader, OpAvoid, followers)
+	return err
 }
 
 // HandOver asks the leader of a shard to hand over to another of its servers.
