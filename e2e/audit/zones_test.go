@@ -2,7 +2,10 @@ package audit
 
 import (
 	"fmt"
+	"io"
+	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
@@ -102,5 +105,29 @@ func TestCleanRestartsWhileAZoneIsCutOff(t *testing.T) {
 		}
 	})
 	z.awaitWhole(3)
+	z.finish()
+}
+
+// A gateway that had only lost its lease would give another reason.
+func TestACutOffZoneKnowsItAndServesWhenItReturns(t *testing.T) {
+	z := startZoned(t, 3, "1h")
+	says := func(text string) func() bool {
+		return func() bool {
+			response, err := http.Get(z.Machines[0].Gateway + "/.placewell/health")
+			if err != nil {
+				return false
+			}
+			defer response.Body.Close()
+			body, _ := io.ReadAll(response.Body)
+			return strings.Contains(string(body), text)
+		}
+	}
+	z.outage("cut zone1 off", func() {
+		defer z.cutOff("zone1", "both ways")()
+		z.await("its gateway knows that it is cut off", says("cannot call the others"))
+	})
+	z.fault(Fault{Name: "the zone returns", Harmless: true}, func(*Fault) {
+		z.await("its gateway passes its health check", says("ok"))
+	})
 	z.finish()
 }

@@ -31,12 +31,12 @@ func (g *Gateway) health(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case g.leaving.Load():
 		answer = refusal("this machine is shutting down")
-	case g.evacuated.Load():
-		answer = refusal("work is withheld from this zone; see `placewell status`")
 	case g.cutOff.Load(), g.isolated.Load():
 		answer = refusal("this machine cannot call the others")
 	case !ok || number != 0 && v == nil:
 		answer = errNoRight
+	case g.evacuated.Load():
+		answer = refusal("work is withheld from this zone; see `placewell status`")
 	case query.Has("path"):
 		answer, weight = suits(v, &http.Request{
 			Method: cmp.Or(query.Get("method"), http.MethodGet), Host: r.Host, URL: &url.URL{Path: query.Get("path")},

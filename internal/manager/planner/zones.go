@@ -103,10 +103,14 @@ func (p *Planner) exposedByMove() bool {
 	return !wanted.Minus(inSeveral((*machine).Routed)).Empty()
 }
 
-// outOfRoom reports whether the busiest machines of the layout need more than survivableCPU.
+// outOfRoom reports whether the layout is uneven, and its busiest machines need more than survivableCPU.
 func (p *Planner) outOfRoom() bool {
 	total, ok := p.usageOf(everyMachine)
-	return ok && p.profile.Informed() && p.imbalance(p.model(), p.wanted())*total.Used/total.Available > survivableCPU
+	if !ok || !p.profile.Informed() {
+		return false
+	}
+	imbalance := p.imbalance(p.model(), p.wanted())
+	return imbalance > layout.Tolerable && imbalance*total.Used/total.Available > survivableCPU
 }
 
 // imbalance returns the busiest kind's CPU as a multiple of the mean, when routing evens them out as far as it can.
