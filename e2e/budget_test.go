@@ -77,7 +77,8 @@ func (b budget) send(t *testing.T, gateway *local.Member) int {
 	if b.keyed {
 		request.Header.Set("Idempotency-Key", rand.Text())
 	}
-	response := must.Have(http.DefaultClient.Do(request))(t)
+	response, err := http.DefaultClient.Do(request)
+	must.Pass(t, err)
 	defer response.Body.Close()
 	return must.Have(strconv.Atoi(string(must.Have(io.ReadAll(response.Body))(t))))(t)
 }

@@ -1,7 +1,7 @@
 # The least that a request, a call and a write need
 
 **The problem.** The machines spent 1.24 times [the floor's](roofline.md) CPU and 1.16 times its packets, and the goals were 1.08 and 1.03. The plan was to remove layers.
-**The goals are missed.** The changes here save about 1.5% of the machines' CPU and 1.5% of their packets, by adding up the parts, and every layer that we suspected turned out to earn its place.
+**The goals are missed.** The changes here save about 1.3% of the machines' CPU and 1.5% of their packets, by adding up the parts, and every layer that we suspected turned out to earn its place.
 All hosts were shared, and nothing here was run on real machines or beside the floor.
 
 ## The least

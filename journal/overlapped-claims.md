@@ -41,7 +41,7 @@ Both ways took turns of 0.5 s in one cluster on the rig ([patch](patches/path-tu
 | 8 machines at 0.15 of peak, 2 and 10 ms round trips, one run each | 33.25, 114.75 | 32.5, 106.0 |
 | so the slope, in round trips | 10.2 | 9.2 |
 
-A request that stays on its gateway's machine gains little and loses nothing. This was not run on real machines.
+A request that stays on its gateway's machine has no hop to hide. This was not run on real machines.
 
 **A mistake on the way.** The leader first sent its own receipts from the hook that a key's turns use. That hook runs when a write is decided, before it is durable.
 `TestAPostedWriteTellsOneClientIfItWinsAndAnotherIfItLoses` reads the key after each receipt, and caught it before it was committed to the main branch.
