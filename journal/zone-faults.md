@@ -16,7 +16,7 @@ for keys, and that part of its gateways' health checks. The gateways must go too
 
 - *The balancer's rule for a lossy machine* sees each report alone, and needs eight losses in it. An evacuated zone would look well at once, and flap.
 - *Probes between zones* were not built. Reports, leases and health checks still give each idle node a few dozen packets a second. Fading sums of those, and
-  the zone's median, found the loss within 2 s and held it for the whole minute in all three runs. They let go 30 s after it ended.
+  the zone's median, found the loss within 2 s and held it for the whole minute in every run. They let go 30 s after it ended.
 - The managers' lead stays in a lossy zone. No request waits for it, and a new leader would have to find the loss again.
 - **A wrong guess:** that moving the shards' leads was enough for the store. About one booking in a hundred still took 100 ms longer, which is the wait for a
   lost [receipt](follower-receipts.md). We take the cause to be the follower in the lossy zone, so leaders are now told to commit through the other. The runs
@@ -35,9 +35,13 @@ the two columns' latencies compare only roughly. The p99 is a booking's from 30 
 | rig, silent: failures, and the last after | 120 requests, 3.1 s | 0.33 s, 3.9 s |
 | rig, silent: the p99 just after the return | 7.9 | 3.7, and 0.5* |
 | rig, killed: failures, the last after, p99, and the p99 just after the return | not run | 0.11 s, 0.6 s, 1.78, 2.8 |
+| the same at 0.1 of peak, with two cores for each zone | not run | 0.04 s, 0.3 s, 1.10, 2.7* |
 
 The run with 0.5* also failed 0.73 s of traffic, through [a paused move](zone-placement.md#what-the-first-rig-run-showed), and had a p99 of 12.7. That came from
 seven seconds in which bookings took 2 s, which we could not explain. The host's disk was shared. In two other runs, with other work filling the cores, the
 rollout waited for room until after the traffic had ended, and the trial failed for that. The silent zone's 0.33 s and 3.7 are from one of them.
+
+One run of 12 machines had the lossy follower avoided. From 30 s on, 3 of 25 seconds had a p99 over 120 ms, against 4 and 7 of 30 before, which proves no gain.
+Its p99 was 13 times the steady figure, through six more unexplained seconds in which most bookings were slow. A killed zone's return is still felt.
 
 The rig used to put machines of every zone on each core, so a returning zone's starts slowed the survivors. A core now holds one zone.

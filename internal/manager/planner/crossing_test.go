@@ -45,7 +45,6 @@ func TestFewCallsWithoutAKeyCrossZones(t *testing.T) {
 	t.Parallel()
 	for _, each := range []int{20, 200} {
 		c := inZones(newCluster(larkspur(t), 3*each, 1), each, each, each)
-		c.Planner.ScaleEffort(10 * quick)
 		part := crossing(serve(t, c, time.Minute))
 		if t.Logf("on %d machines, %.1f%% cross", 3*each, 100*part); !(part < 0.05) {
 			t.Fail()
