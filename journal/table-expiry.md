@@ -24,4 +24,15 @@ A walk has three workers for each shard, and a call carries a page of conditiona
 cuts it into pieces of 128 rows at a fixed pace. The list of finished slots is saved every 5 s, in a record that a new generation voids. It names the first
 version of the unbroken series that wrote the same schema, so a rollback that wrote older records voids it too. The managers' survey after a sweep walks the same way, but keeps no place.
 
-One process still converts every record, so its machine bounds the rate for very many shards. [The figures](slot-moves.md#figures) are with those of moves.
+One process still converts every record, so its machine bounds the rate for very many shards.
+
+The goal of 30,000 records/s for each shard was missed. These are single runs of `storeload -upkeep sweep` on a shared host with a load average near 100.
+
+| Run | Records/s for each shard | A write's p99, before and during |
+| --- | --- | --- |
+| 5 million records on two shards and 8 cores | 15,000 | 13 to 40 ms, and 851 ms |
+| 600,000 on one shard and 2 cores | 12,500 | 73 to 277 ms, and 163 ms |
+| 300,000 likewise, with a third of a core for scans and not a tenth | 21,000 | 14 to 19 ms, and 341 ms |
+
+A profile showed that the scans' tenth of a core is the limit. The last row's change seemed to be felt more, so it was left out. It is
+[a patch](patches/sweep-rests-less.patch) on 879cd6b. Why p99 rises so far is not known.

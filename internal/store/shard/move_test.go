@@ -271,3 +271,17 @@ func TestAPageThatComesAgainUndoesNoLaterOne(t *testing.T) {
 		t.Error("the deleted record is back")
 	}
 }
+
+// A giver that has gone back in time releases its slots again, and maybe in other spans.
+func TestAGrantMayOverlapWhatIsOwned(t *testing.T) {
+	t.Parallel()
+	const half = kv.Slots / 2
+	fresh := newTable(t, must.Get(oneShard.Settled().Add([]string{"b"})))
+	fresh.configure(kv.Settings{Format: kv.RowFormat})
+	for i, span := range []kv.Span{{From: half, To: half + 16}, {From: half, To: kv.Slots}} {
+		fresh.take(kv.Transfer{Move: kv.Move{Layout: 2, Span: span, ID: uint64(1 + i)}, Grant: true})
+	}
+	if v := NewView(fresh, nil); !v.Settings().Settled {
+		t.Fatalf("it owns only %v", v.settings.owned)
+	}
+}
