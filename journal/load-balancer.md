@@ -31,15 +31,15 @@ A request also stays on a machine that has any owner, since the hop would cost n
 
     bench/rig/rig workloads/larkspur.json --machines 12 --share 4 --load 0.25 --memory-scale 0.05 --steady 30 --rollout 0 [--haproxy plain|plan]
 
-One run each, at 1,251 requests/s on three cores of a busy, shared host. No request failed. Each run found its own layout, and we do not know how much that alone moves the figures.
+One or two runs each, at 1,251 requests/s on three cores of a busy, shared host. No request failed. Each run found its own layout, and we do not know how much that alone moves the figures.
 
 | Clients | `KeyParamOf` | Packets a request | `book`: hops, remote calls | `track`: hops, remote calls |
 | --- | --- | --- | --- | --- |
-| Pick at random | No | 13.98 | 0.83, 3.16 | 0.51, 0.98 |
-| Pick at random | Yes | 12.76 | 0.83, 2.08 | 0.84, 0.09 |
+| Pick at random | No | 13.98, 13.44 | 0.83, 3.16 | 0.51, 0.98 |
+| Pick at random | Yes | 12.76, 12.75 | 0.83, 2.08 | 0.84, 0.09 |
 | Behind the shipped file alone | No | 14.31 | | |
 | Behind `placewell haproxy` | No | 11.74 | 0.04, 3.78 | 0.01, 0.49 |
 | Behind `placewell haproxy` | Yes | 11.2 | 0.03, 3.10 | 0.00, 0.49 |
 
-**These runs show no gain in CPU.** Other work shared the cores, so only two runs have the machines' own CPU time: 1,205 µs a request in the third row, and 1,412 in the fourth.
-The third was starved, with a median of 383 ms, and a backlog makes batches larger. Neither has been run on real machines, where the gateways' connections to every owner also grow with the square of the fleet.
+**These runs show no clear gain in CPU.** Other work shared the cores, and only four runs have the machines' own CPU time. In the first four rows it was 1,444, 1,421, 1,205 and 1,412 µs a request.
+The third was starved, with a median of 383 ms, and a backlog makes batches larger. Neither change has been run on real machines, where the gateways' connections to every owner also grow with the square of the fleet.

@@ -4,6 +4,8 @@ This continues [overload-feeding](overload-feeding.md). All runs were on a share
 
 **Problem.** At three times the best rate, stock HTTP/1.1 clients that give up after 1 s got 7% of the goodput that the CPU allows. The fleet did not recover, and leases lapsed.
 
+**The goal is met at 3× behind HAProxy. Straight at the gateways it is met only while a core serves up to about 620 requests/s, and today's code serves more.**
+
 ## The roofline
 
 The rig's machines pay about 100 µs for a packet, and serve about 680 requests/s each. These are the packets that one unserved request costs with Go's client:
@@ -58,12 +60,18 @@ take no credits, so a saturated gateway only marks its refusals. The shipped HAP
 Each cell has the goodput, as a share of what the CPU allows, and the time to recover. It can pass 100%, since an overload batches better than the callers who find the best rate.
 Except where it says "as shipped", we ran a copy of the rig with saved traffic, a shorter warm-up and a higher priority on its cores. Stalls of 60 ms drew no refusal in any run.
 
-| Code, and machines on each core | Half the CPU | 2× | 3× | 2× from the trial's clients |
+| Code, machines on each core, and best rate for each core | Half the CPU | 2× | 3× | 2× from the trial's clients |
 | --- | --- | --- | --- | --- |
-| e5d1a87, one, as shipped | 92%, 0 s | 12%, never | 7%, never | |
-| An early form, one | 89%, 1 s | | 106%, 1 s | |
-| Later forms, two | | | 136% and 122%, 1 s | 82%, 86% and 100%, over 10 s |
-| Today's, two | 80%, 0 s | 130%, 1 s | **8%, never** | 93%, over 10 s |
+| e5d1a87, one, as shipped, 685 | 92%, 0 s | 12%, never | 7%, never | |
+| An early form, two, 465 | | | 142%, 1 s | |
+| The same, one, 614 | 89%, 1 s | | 106%, 1 s | |
+| Later forms, two, 520 to 616 | | | 136% and 122%, 1 s | 82%, 86% and 100%, over 10 s |
+| Today's, two, 655 | just under 80%, 0 s | 130%, 1 s | **8%, never** | 93%, over 10 s |
+| Today's, two, 649, three in a row | | | **7%, 7% and 60%, never**, with a lease lost | |
+| Today's, one, as shipped, 836 | **76%**, 1 s | **3%, never** | **3%, never** | |
+
+Both runs as shipped had eight cores, and so one for the clients, where the fault check gives them two. In the last row they were starved: answers took 4 s under a timeout of 1 s.
+The failures follow the best rate, but the code changed between those rows too, and we did not rule out a regression. With vegeta and half the CPU, goodput was 0.46 of the whole capacity, and service was back in the first second.
 
 The trial's clients wait 4 s, and retry at once for 10 s without saying so. With a wire that drops packets after 100 ms, v0.6.0 did not recover from their burst in 89 s, and lost leases.
 Today's code recovers in 23 s, and no attempt fails inside the cluster. It serves about 2,400 requests/s meanwhile, of 2,700. The rest of that time goes on their backlog, which nothing tells from new requests.
@@ -77,6 +85,7 @@ Today's code recovers in 23 s, and no attempt fails inside the cluster. It serve
 | Refusing their connections while the line is long | They dialled 13,000 times a second, and never recovered |
 | Listening for a moment between two refusals, without ignoring first | 1,700 connections were reset, which a client must take as unknown |
 | A floor that returns to the usual rate after 14 s, in place of trials | Four of the model's tests failed |
+| A surge at 90 ms of requests, and not 150 | No help at 735 requests/s for each core: 3%, and no recovery |
 | No growth of the floor at all | A slow disk had requests refused |
 
 So the count of mechanisms is still six, though two of the three rules for recovery and the port's own detector are gone.
@@ -95,6 +104,7 @@ No lease was lost. Three more runs at 10× do not count, since the generator cou
 
 ## What is still weak
 
-- At 3×, refusals and their acknowledgements take most of the CPU, and each ignored connection comes back a second later. If the host slows a little, that can still end in a collapse.
+- At 3×, refusals and their acknowledgements take most of the CPU, and each ignored connection comes back a second later. The trigger is a multiple of the best rate, and a packet's cost is fixed, so each gain in speed brings that nearer to a collapse.
+- A gateway whose own machine is not behind still holds requests until the first clients leave, a second into the overload.
 - A machine whose packets are seconds behind recovers only when the load falls.
 - None of this has been run on real machines.

@@ -27,6 +27,6 @@ In the limiter's model, with no lost packets, refusals end 11 s after the burst 
 They had not ended after 67 s at two fifths and 90%.
 
 **What has been fixed.** [The gateway now bounds such clients' connections](../overload-connections.md), and slows them even when it has no lease. The burst in the third row
-now ends in 23 s, and no lease is lost. What remains is the case in which the attempts alone need all of the CPU. Only a proxy can cure that, and the shipped HAProxy file does.
+now ends in 23 s, and no lease is lost. What remains is the case in which the attempts and their connections need nearly all of the CPU, as stock clients' do at three times the best rate. The shipped HAProxy file cures that.
 
 **Test.** `TestAFleetWithNoCPUToSpareRecoversFromRetries` is expected to fail. It shows the lasting refusals. No test shows the lost leases, which need real packets.
