@@ -36,7 +36,7 @@ func keyHash(module int, key string) uint64 { return mix(xxhash.Sum64String(key)
 // since each one more is another writer of the key's records.
 func (r *Router) owners(t *table, module int, hash uint64, tried, into []*link) []*link {
 	holders := t.holders[module].links
-	want, weights := 1, ownerWeights{byMachine: t.steering.Load().Owners}
+	want, weights := 1, *t.ownerWeights.Load()
 	if heat := r.keyFrequency[module]; heat != nil {
 		want, weights.hot = heat.spread(hash, len(holders), t.peers.Fleet)
 	}
@@ -56,7 +56,11 @@ func (r *Router) owners(t *table, module int, hash uint64, tried, into []*link) 
 func ranked(holders []*link, weights ownerWeights, hash uint64, want int, tried, into []*link) []*link {
 	var scores [maxOwners + 1]float64
 	for _, l := range holders {
-		score := weights.claim(l, hash)
+		draw := l.draw(hash)
+		if len(into) == want && !weights.mayBeat(draw, scores[want-1]) {
+			continue
+		}
+		score := weights.claim(l, draw)
 		at := len(into)
 		for at > 0 && scores[at-1] < score {
 			at--
@@ -77,15 +81,32 @@ func ranked(holders []*link, weights ownerWeights, hash uint64, want int, tried,
 // ownerWeights weighs the owners of one key.
 type ownerWeights struct {
 	byMachine map[string]float32
+	heaviest  float32
 	// A hot key ignores every weight but the least. The balancer then relieves its owners of
 	// their other keys, where it would otherwise chase the hot key from machine to machine.
 	hot bool
 }
 
-// claim is a link's score for a key's hash, as weighted rendezvous hashing has it.
+func newOwnerWeights(byMachine map[string]float32) *ownerWeights {
+	w := &ownerWeights{byMachine: byMachine, heaviest: 1}
+	for _, weight := range byMachine {
+		w.heaviest = max(w.heaviest, weight)
+	}
+	return w
+}
+
+// draw returns the link's random number for a key's hash, between 0 and 1.
+func (l *link) draw(hash uint64) float64 { return (float64(mix(hash^l.rank)>>11) + 0.5) / (1 << 53) }
+
+// mayBeat is false if no weight would give a draw a higher claim than score, since -log(x) is at least 1 - x.
+// That rules out nearly all of a large fleet's owners without a lookup or a logarithm.
+func (w ownerWeights) mayBeat(draw, score float64) bool {
+	return float64(w.heaviest) >= score*(1-draw)
+}
+
+// claim is a link's score for its draw, as weighted rendezvous hashing has it.
 // With equal weights it ranks links as their draws do.
-func (w ownerWeights) claim(l *link, hash uint64) float64 {
-	draw := (float64(mix(hash^l.rank)>>11) + 0.5) / (1 << 53)
+func (w ownerWeights) claim(l *link, draw float64) float64 {
 	if len(w.byMachine) == 0 {
 		return draw
 	}

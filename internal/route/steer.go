@@ -55,6 +55,7 @@ func (r *Router) follow(t *table) (whole bool) {
 		pool.partners.Store(found)
 	}
 	t.steering.Store(s)
+	t.ownerWeights.Store(newOwnerWeights(s.Owners))
 	return whole
 }
 

@@ -13,9 +13,10 @@ import (
 type table struct {
 	routes *control.Routes
 	peers  *control.Peers
-	// steering is never nil.
-	steering atomic.Pointer[control.Steering]
-	byShape  []pool
+	// These two are never nil.
+	ownerWeights atomic.Pointer[ownerWeights]
+	steering     atomic.Pointer[control.Steering]
+	byShape      []pool
 	// holders lists, for each module, the peers that run it.
 	holders []pool
 	// entries is by route, and calls by route and then method.
