@@ -1,5 +1,7 @@
 # Free memory stalls the network
 
+The fixed paces of prefaulting and freeing are superseded: a process now [asks its node for each step](rollout-phases.md#the-changes).
+
 **Problem.** With [warm memory](warm-memory.md), a rollout added only about 4% of CPU, and still raised booking p99 by half on one-core machines. On 40 machines of two cores, four to a host and 37% busy,
 it went from 34 to 85 ms, with single seconds at 200 to 360. CPU could not explain that.
 
