@@ -40,10 +40,12 @@ const (
 	firstMemory, longestMemory = time.Minute, time.Hour
 	memoryGrowth               = 4
 	// A shard needs more hosts once its leader has had a load of shortLoad for shortFor,
-	// unless it is idle, and uses under idleCores itself.
-	shortLoad = 0.75
-	shortFor  = 15 * time.Second
-	idleCores = 0.05
+	// unless it is idle. That is to use under idleCores for all of shortWindow. A starved server uses
+	// little too, so the time in which it is stalled does not count, up to a share of mostStalled.
+	shortLoad   = 0.75
+	shortFor    = 15 * time.Second
+	idleCores   = 0.05
+	mostStalled = 0.7
 )
 
 // A Move hands a shard's lead to another of its servers.
@@ -71,6 +73,7 @@ type server struct {
 	usage        kv.Usage  // the latest; zero if it did not answer
 	readings     []reading // of the last longWindow
 	watchedSince clock.Time
+	workedAt     clock.Time // of its last reading that was not idle
 	shortSince   clock.Time // zero unless it leads and is short of CPU
 
 	// heir is set while it is handing over, and leavingAt is then the load that it had.
@@ -183,9 +186,12 @@ func (s *server) record(now clock.Time, usage kv.Usage) {
 	s.usage = usage
 	s.readings = slices.DeleteFunc(s.readings, func(r reading) bool { return now.Sub(r.at) > longWindow })
 	s.readings = append(s.readings, reading{now, usage.Busy + stallWeight*usage.Stalled})
+	if usage.Own >= idleCores*(1-min(usage.Stalled, mostStalled)) {
+		s.workedAt = now
+	}
 	lowest, highest := s.extremes(now)
 	switch {
-	case !usage.Leading || usage.Own < idleCores || highest < shortLoad:
+	case !usage.Leading || now.Sub(s.workedAt) > shortWindow || highest < shortLoad:
 		s.shortSince = 0
 	case lowest >= shortLoad && s.shortSince == 0:
 		s.shortSince = now
