@@ -6,10 +6,15 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/enrol"
 	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/transport/pki"
+	"github.com/placewell/placewell/internal/transport/rpc"
 	"github.com/placewell/placewell/internal/trial/local"
 )
 
@@ -27,7 +32,7 @@ func TestEachZoneIsDrainedInTurnUnderLoad(t *testing.T) {
 	c := start(t, local.Options{Managers: 3, Machines: 3, Zones: 3})
 	c.awaitSettled()
 	finish := load(t, fresh, always(c.Machines[0].Gateway))
-	contains(t, c.ok("status"), "zones     the fleet would")
+	must.Eventually(t, "there is a forecast", func() bool { return strings.Contains(c.ok("status"), "zones     the fleet would") })
 	contains(t, c.fails("drain", "--zone", "nowhere"), `a zone named "nowhere"`)
 	for _, m := range c.Machines {
 		contains(t, c.ok("drain", "--zone", m.Zone), "drained zones: "+m.Zone)
@@ -82,4 +87,57 @@ func TestRestartInBatchesUnderLoad(t *testing.T) {
 		t.Errorf("%d members took %d batches", len(members), batches)
 	}
 	finish()
+}
+
+func TestTwoZonesAreNotToldThatTheyWouldSurvive(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Managers: 3, Machines: 2, Zones: 2})
+	c.awaitStatus("there is a forecast", func(s status) bool { return s.ZoneLoss != nil })
+	must.Eventually(t, "the forecast names the managers", func() bool {
+		text := c.ok("status")
+		if strings.Contains(text, "would survive") {
+			t.Fatal(text)
+		}
+		return strings.Contains(text, "would NOT survive the loss of zone zone1: it would stop the managers")
+	})
+}
+
+func TestZonesThatAreDrainedAtOnceLeaveOne(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Managers: 3, Machines: 3, Zones: 3})
+	c.awaitSettled()
+	file := must.Have(enrol.Load(c.credential, pki.Admin))(t)
+	client := &admin.Client{Dialer: &rpc.Dialer{Credential: must.Get(file.Credential())}, Managers: file.Managers}
+	defer client.Close()
+	var draining sync.WaitGroup
+	for _, m := range c.Machines {
+		draining.Go(func() { _, _ = client.DrainZone(t.Context(), m.Zone, true) })
+	}
+	draining.Wait()
+	if drained := c.status().Controls.DrainedZones; len(drained) == len(c.Machines) {
+		t.Errorf("%v are all drained", drained)
+	}
+}
+
+// Hosts that each run a manager and a store server stall together. No zone is cut off then, and the leases outlast the stall.
+func TestAStallOfTheManagersAndTheStoreIsNoCutOffZone(t *testing.T) {
+	t.Parallel()
+	for name, zones := range map[string]int{"one zone": 1, "three zones": 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := start(t, local.Options{Managers: 3, Machines: zones, Zones: zones, Lease: 30 * time.Second})
+			for _, m := range c.Machines {
+				awaitGreeting(t, m.Gateway, "one")
+			}
+			for _, m := range slices.Concat(c.Managers, c.Shards[0]) {
+				m.Signal(syscall.SIGSTOP)
+				defer m.Signal(syscall.SIGCONT)
+			}
+			for began := time.Now(); time.Since(began) < 5*time.Second; time.Sleep(50 * time.Millisecond) {
+				if a := send(fresh, http.MethodGet, c.Machines[0].Gateway+"/greet"); a.body != "one" {
+					t.Fatalf("after %v, a request that needs no store gave %v", time.Since(began), a)
+				}
+			}
+		})
+	}
 }

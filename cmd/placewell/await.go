@@ -47,7 +47,7 @@ commits. Until then, restarting another could stop the group.`,
 func (o operator) atWork(ctx context.Context, s clusterStatus, name string) error {
 	if i := slices.IndexFunc(s.Machines, func(m admin.Machine) bool { return m.Name == name }); i >= 0 {
 		switch state := s.Machines[i].State; {
-		case state != admin.MachineUp && (state != admin.MachineDrained || !slices.Contains(s.Controls.Drained, name)):
+		case state != admin.MachineUp && (state != admin.MachineDrained || !s.Controls.Drains(name, s.Machines[i].Zone)):
 			return fmt.Errorf("%s is %s", name, state)
 		case s.Machines[i].Problem != "":
 			return fmt.Errorf("%s cannot run the program: %s", name, s.Machines[i].Problem)

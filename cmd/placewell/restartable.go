@@ -94,13 +94,14 @@ func (s clusterStatus) nextBatch(hosts []string) (batch []string, obstacle error
 }
 
 // checkQuorums requires a healthy majority of each group that loses a member. A group of one or two has
-// none to spare at any time, so it may lose one member while it is whole.
+// none to spare at any time, so it may lose one member while the rest are healthy. An unhealthy member
+// is no exception, since one that is behind or is electing a leader still has a vote.
 func (s clusterStatus) checkQuorums(down map[string]bool) error {
 	for _, group := range s.groups() {
 		var going []string
 		left := 0
 		for _, r := range group {
-			if r.Healthy() && down[r.Address] {
+			if down[r.Address] {
 				going = append(going, r.Address)
 			} else if r.Healthy() {
 				left++
@@ -113,13 +114,16 @@ func (s clusterStatus) checkQuorums(down map[string]bool) error {
 	return nil
 }
 
-// checkRoom requires that the other machines can do the work. One machine may always go
-// from a settled fleet, since its node hands its modules over before it stops.
+// checkRoom requires that the other machines can do the work. One machine may go from a
+// settled fleet at any load, since its node hands its modules over before it stops.
 func (s clusterStatus) checkRoom(down map[string]bool) error {
 	type tally struct{ all, going, cpu float64 }
 	var fleet tally
 	groups := map[string]*tally{}
 	for _, m := range s.Machines {
+		if m.State == admin.MachineDraining && down[m.Name] {
+			return fmt.Errorf("%s is still draining", m.Name)
+		}
 		if m.State != admin.MachineUp {
 			continue
 		}
@@ -132,7 +136,7 @@ func (s clusterStatus) checkRoom(down map[string]bool) error {
 		}
 		for _, t := range tallies {
 			t.all++
-			t.cpu += m.CPU
+			t.cpu += cmp.Or(m.CPU, 1) // One that has yet to report to this leader may be full.
 			if down[m.Name] {
 				t.going++
 			}
@@ -145,6 +149,8 @@ func (s clusterStatus) checkRoom(down map[string]bool) error {
 		return errors.New(s.Pending)
 	case len(s.Withheld) > len(s.Controls.DrainedZones):
 		return errors.New("a zone is lossy, or has only just come back")
+	case fleet.going == fleet.all && len(s.Machines) > 1:
+		return errors.New("no other machine is up")
 	case fleet.going == 1:
 		return nil
 	case fleet.going*batchParts > fleet.all:

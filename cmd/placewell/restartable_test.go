@@ -37,7 +37,7 @@ func TestBatchesAreAsLargeAsTheLoadAllows(t *testing.T) {
 
 func TestABatchLeavesEachModuleAReplicaAndEachGroupAMajority(t *testing.T) {
 	t.Parallel()
-	s, _ := busyFleet(0, 2, 20)
+	s, _ := busyFleet(0.001, 2, 20)
 	replicas := func(a, b, c, stateOfC string) []admin.Replica {
 		return []admin.Replica{{Address: a, State: "leader"}, {Address: b, State: "follower"}, {Address: c, State: stateOfC}}
 	}
@@ -53,5 +53,64 @@ func TestABatchLeavesEachModuleAReplicaAndEachGroupAMajority(t *testing.T) {
 	}
 	if s.checkNames(hosts) != nil || s.checkNames([]string{"m1,typo"}) == nil {
 		t.Error("names are not checked")
+	}
+}
+
+// A member that is behind, or is electing a leader, still has a vote that its group may need.
+func TestABatchTakesNoUnhealthyMemberThatAMajorityNeeds(t *testing.T) {
+	t.Parallel()
+	member := func(address, state, waiting string) admin.Replica {
+		return admin.Replica{Address: address, State: state, Waiting: waiting}
+	}
+	for _, group := range [][]admin.Replica{
+		{member("a", "follower", "electing a leader"), member("b", "follower", "electing a leader"), member("c", "follower", "electing a leader")},
+		{member("a", "leader", ""), member("b", "follower", "it is behind"), member("c", "follower", "it is behind")},
+		{member("a", "leader", ""), member("b", "follower", "it is behind"), member("c", "unreachable", "")},
+	} {
+		var s clusterStatus
+		s.Shards = [][]admin.Replica{group}
+		if batch, _ := s.nextBatch([]string{"a", "b", "c"}); batch != nil {
+			t.Errorf("of %v, the batch is %v", group, batch)
+		}
+	}
+}
+
+// A new leader has no reports yet, and the last batch may have restarted the old one.
+func TestABatchDoesNotTakeUnmeasuredMachinesForIdleOnes(t *testing.T) {
+	t.Parallel()
+	s, names := busyFleet(0, 30)
+	if batch, _ := s.nextBatch(names); len(batch) != 1 {
+		t.Errorf("the batch is %v", batch)
+	}
+}
+
+func TestABatchTakesNoMachineWhoseModulesHaveNowhereToGo(t *testing.T) {
+	t.Parallel()
+	s, names := busyFleet(0.1, 3)
+	s.Machines[1].State, s.Machines[2].State = admin.MachineDrained, admin.MachineExpired
+	if batch, _ := s.nextBatch(names); !slices.Equal(batch, names[1:]) {
+		t.Errorf("with one machine up, the batch is %v", batch)
+	}
+	s, names = busyFleet(0.1, 2, 10)
+	s.Machines[0].State, s.Machines[1].State = admin.MachineDraining, admin.MachineDraining
+	if batch, _ := s.nextBatch(names[:2]); batch != nil {
+		t.Errorf("while they still run a module's last replicas, the batch is %v", batch)
+	}
+	s, names = busyFleet(0.1, 1)
+	if batch, err := s.nextBatch(names); batch == nil {
+		t.Errorf("a fleet of one can never be restarted: %v", err)
+	}
+}
+
+func TestAMachineOfADrainedZoneCanBeAwaited(t *testing.T) {
+	t.Parallel()
+	s, names := busyFleet(0.1, 1)
+	s.Machines[0].State, s.Machines[0].Zone = admin.MachineDrained, "b"
+	if (operator{}).atWork(t.Context(), s, names[0]) == nil {
+		t.Error("a machine that is shutting down is at work")
+	}
+	s.Controls.DrainedZones = []string{"b"}
+	if err := (operator{}).atWork(t.Context(), s, names[0]); err != nil {
+		t.Error(err)
 	}
 }

@@ -124,6 +124,10 @@ func (r *leaderState) control(ctx context.Context, change admin.Control) (admin.
 		slices.Sort(change.Apart[:])
 		next.Apart = toggle(next.Apart, change.Apart, !change.Undo)
 	}
+	// This is checked under the lock, or commands for several zones could each count on another's.
+	if change.DrainZone != "" && !change.Undo && !hasRefuge(r.fleet.Snapshot().Nodes, &next) {
+		return admin.Controls{}, fmt.Errorf("no machine outside zone %s is up to take its work", change.DrainZone)
+	}
 	if max(len(next.Drained), len(next.Apart)) > maxControls {
 		return admin.Controls{}, fmt.Errorf("at most %d machines can be drained, or pairs kept apart", maxControls)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/placewell/placewell/internal/manager/evacuation"
 	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/manager/heal"
+	"github.com/placewell/placewell/internal/manager/planner"
 	"github.com/placewell/placewell/internal/route"
 )
 
@@ -96,21 +97,43 @@ func (r *leaderState) leaveDrainedZone(view heal.View) {
 	}
 }
 
-// checkZoneDrain refuses to drain a zone that does not exist, or whose work could go nowhere.
+// checkZoneDrain refuses to drain a zone that does not exist.
 func (r *leaderState) checkZoneDrain(zone string) error {
-	controls, exists, refuge := r.controls.Load(), false, false
+	exists := slices.ContainsFunc(r.awaitFleet(r.ctx).Nodes, func(n fleet.Node) bool { return n.Machine.Zone == zone })
 	for _, s := range r.healer.round.Load().view.Servers {
 		exists = exists || s.Zone == zone
 	}
-	for _, n := range r.awaitFleet(r.ctx).Nodes {
-		exists = exists || n.Machine.Zone == zone
-		refuge = refuge || n.Machine.Zone != zone && n.Up && !emptying(n, controls)
-	}
-	switch {
-	case !exists:
+	if !exists {
 		return fmt.Errorf("no machine or server is in a zone named %q", zone)
-	case !refuge:
-		return fmt.Errorf("no machine outside zone %s is up to take its work", zone)
 	}
 	return r.requireUpgraded("draining a zone")
+}
+
+// zoneContacts chooses Orders.ZoneContacts. Nodes that are up come first. The others count
+// too, since a leader that is cut off with its zone finds all the rest down.
+func zoneContacts(nodes []fleet.Node) map[string]string {
+	const mostZones = 4
+	contacts := map[string]string{}
+	for _, up := range []bool{true, false} {
+		for _, n := range nodes {
+			if zone := n.Machine.Zone; n.Up == up && zone != "" && contacts[zone] == "" && len(contacts) < mostZones {
+				contacts[zone] = n.Machine.Address
+			}
+		}
+	}
+	return contacts
+}
+
+// withGroups completes the planner's forecast, which knows only the machines, with the managers and the shards.
+// It returns nil until a new leader has asked those for their zones.
+func withGroups(machines *planner.ZoneLoss, view heal.View) *planner.ZoneLoss {
+	if machines == nil || len(view.Groups) == 0 {
+		return nil
+	}
+	for _, g := range view.Groups {
+		if zone, excess := view.Exposure(g.Addresses(), g.Database); excess > 0 {
+			return &planner.ZoneLoss{Zone: zone, Stops: groupName(g), CPU: machines.CPU, MachinesNeeded: machines.MachinesNeeded}
+		}
+	}
+	return machines
 }

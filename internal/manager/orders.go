@@ -55,13 +55,14 @@ func (d *dispatcher) pass() time.Duration {
 	common := control.Orders{Stores: d.stores.shards.Load(), Managers: d.members(), ReportEvery: reportEvery(len(snapshot.Nodes))}
 	common.Revoked = d.Credential.Revocations()
 	common.SpareManagers = d.healer.round.Load().view.Spares(true)
+	common.ZoneContacts = zoneContacts(snapshot.Nodes)
 	versions := d.prepare(state, placers, snapshot, common.Managers)
 	d.mu.Lock()
 	chores := d.assignments
 	common.Recall = d.recall
 	d.mu.Unlock()
 	controls, closed := d.controls.Load(), d.evacuation.Load().Closed
-	refuge := slices.ContainsFunc(snapshot.Nodes, func(n fleet.Node) bool { return n.Up && !emptying(n, controls) })
+	refuge := hasRefuge(snapshot.Nodes, controls)
 	for _, n := range snapshot.Nodes {
 		orders := common
 		orders.Stranded = n.Leaving && !refuge

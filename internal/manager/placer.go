@@ -302,8 +302,12 @@ func silences(release *control.Release, snapshot fleet.Snapshot) map[string]time
 
 // emptying reports whether a machine is to run no modules.
 func emptying(n fleet.Node, controls *admin.Controls) bool {
-	_, found := slices.BinarySearch(controls.Drained, n.Machine.Name)
-	return found || n.Leaving || n.Shunned || slices.Contains(controls.DrainedZones, n.Machine.Zone)
+	return n.Leaving || n.Shunned || controls.Drains(n.Machine.Name, n.Machine.Zone)
+}
+
+// hasRefuge reports whether some machine can take the modules of those that are emptying.
+func hasRefuge(nodes []fleet.Node, controls *admin.Controls) bool {
+	return slices.ContainsFunc(nodes, func(n fleet.Node) bool { return n.Up && !emptying(n, controls) })
 }
 
 // plausible reports whether a status, which the user's code helped to write,

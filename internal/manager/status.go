@@ -44,7 +44,8 @@ func (r *leaderState) status(context.Context, struct{}) (admin.Status, error) {
 		if slices.ContainsFunc(snapshot.Nodes, func(n fleet.Node) bool { return n.Up }) {
 			status.Edges, status.HotEdges = summary.Edges, summary.HotEdges
 		}
-		status.Pending, status.Problem, status.ZoneLoss = summary.Pending, summary.Problem, summary.ZoneLoss
+		status.Pending, status.Problem = summary.Pending, summary.Problem
+		status.ZoneLoss = withGroups(summary.ZoneLoss, r.healer.round.Load().view)
 		status.Routes = r.traffic.Routes(time.Now(), &p.release.Program)
 		status.Shapes = describeShapes(summary.Shapes, snapshot)
 	}
@@ -135,7 +136,7 @@ func (r *leaderState) machineState(n fleet.Node, controls *admin.Controls) strin
 		return admin.MachineExpired
 	}
 	switch {
-	case n.Unreachable != "" && !n.Leaving && !slices.Contains(controls.Drained, n.Machine.Name):
+	case n.Unreachable != "" && !n.Leaving && !controls.Drains(n.Machine.Name, n.Machine.Zone):
 		return admin.MachineUnreachable
 	case !emptying(n, controls):
 		return admin.MachineUp

@@ -2,7 +2,10 @@ package node
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"maps"
+	"syscall"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/sleep"
@@ -11,7 +14,8 @@ import (
 )
 
 const (
-	// pollTimeout is how long the managers have to answer. They are asked twice, so that one pause of this node is not enough.
+	// pollTimeout is how long the managers and the other zones have to answer. There are two polls,
+	// so that one pause of this node is not enough. The first asks only the managers, who mostly settle it.
 	pollTimeout = 300 * time.Millisecond
 	// pollGap is the pause after they have answered. A whole fleet asks them while a shard elects a leader.
 	pollGap = time.Second
@@ -20,38 +24,56 @@ const (
 // watchIsolation turns clients away while this node's zone is cut off from the others. It would do so anyway
 // once its lease ended, but until then it would take a zone's share of the requests, and fail them.
 //
-// A zone is taken to be cut off if most managers are silent and so is the store. Neither is enough alone. Every node finds
-// a shard silent while it elects a leader, and a fleet whose managers are down serves on until its leases end.
+// A zone is taken to be cut off if the other zones' nodes, most managers and the store are all silent. Less is not enough. Every
+// node finds a shard silent while it elects a leader, and a fleet whose managers are down serves on until its leases end.
 func (n *node) watchIsolation(ctx context.Context) {
 	for n.config.Machine.Zone != "" && sleep.For(ctx, pollEvery) {
 		link := n.link.Load()
 		if link == nil || link.Leader.Responsive() && n.connected.Load() && !n.store.Unreachable() {
 			continue
 		}
-		if n.managersAnswer(ctx) || n.storeAnswers(ctx) {
+		if n.reachesOutside(ctx) || n.storeAnswers(ctx) {
 			sleep.For(ctx, pollGap)
 			continue
 		}
-		slog.Warn("refusing requests, since neither most managers nor the store answer")
+		slog.Warn("refusing requests, since the other zones, most managers and the store are silent")
 		n.gateway.SetIsolated(true)
 		// Orders from before a long isolation name peers that are gone, and do not say whether the zone may have work yet.
-		for sleep.For(ctx, pollEvery) && (!n.lease.Live() || n.standing.inDoubt() || !n.managersAnswer(ctx)) {
+		for sleep.For(ctx, pollEvery) && (!n.lease.Live() || n.standing.inDoubt() || !n.reachesOutside(ctx)) {
 			continue
 		}
-		slog.Info("the managers answer again")
+		slog.Info("the zone is no longer cut off")
 		n.gateway.SetIsolated(false)
 	}
 }
 
-func (n *node) managersAnswer(ctx context.Context) bool {
+// reachesOutside reports whether the network leads to most managers or to another zone. It also
+// holds if there is no other zone, since clients then have no better gateway to go to.
+func (n *node) reachesOutside(ctx context.Context) bool {
 	n.mu.Lock()
-	managers := n.orders.Managers
+	managers, contacts := n.orders.Managers, maps.Clone(n.orders.ZoneContacts)
 	n.mu.Unlock()
-	for range 2 {
-		limited, cancel := context.WithTimeout(ctx, pollTimeout)
-		reached := n.link.Load().ReachesMost(limited, managers)
-		cancel()
-		if reached {
+	delete(contacts, n.config.Machine.Zone)
+	return len(contacts) == 0 || n.poll(ctx, managers, nil) || n.poll(ctx, managers, contacts)
+}
+
+// poll reports whether most managers answer in time, or the host of any contact does.
+func (n *node) poll(ctx context.Context, managers []string, contacts map[string]string) bool {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	answers := make(chan bool, 1+len(contacts))
+	go func() { answers <- n.link.Load().ReachesMost(ctx, managers) }()
+	for _, address := range contacts {
+		go func() {
+			conn, err := n.dialer.Reach(ctx, address)
+			if err == nil {
+				conn.Close()
+			}
+			answers <- err == nil || errors.Is(err, syscall.ECONNREFUSED)
+		}()
+	}
+	for range cap(answers) {
+		if <-answers {
 			return true
 		}
 	}

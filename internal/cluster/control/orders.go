@@ -39,6 +39,8 @@ type Orders struct {
 	ReportEvery time.Duration
 	// SpareManagers lets a node find the managers after it has been away while all were replaced.
 	SpareManagers []string `cbor:",omitempty"`
+	// ZoneContacts gives the address of one node in each of a few zones. A zone from which another's can be reached is not cut off.
+	ZoneContacts map[string]string `cbor:",omitempty"`
 	// Recall, when it changes, tells the node to renew its lease at once. It is a lease.Recall.
 	Recall uint64 `cbor:",omitempty"`
 	// Revoked lists the certificates that the node and its processes must turn away.

@@ -87,10 +87,16 @@ type Controls struct {
 	Frozen bool `json:"frozen"`
 	// Apart lists pairs of modules that may not share a process.
 	Apart [][2]string `json:"apart"`
-	// Drained lists the machines that are to run no modules.
+	// Drained lists the machines that are to run no modules, in order.
 	Drained []string `json:"drained"`
 	// DrainedZones lists the zones that are to run no modules, take no requests and lead no group.
 	DrainedZones []string `json:"drained_zones,omitempty"`
+}
+
+// Drains reports whether the operator has drained a machine, or its zone.
+func (c *Controls) Drains(machine, zone string) bool {
+	_, found := slices.BinarySearch(c.Drained, machine)
+	return found || slices.Contains(c.DrainedZones, zone)
 }
 
 // The states of a machine.

@@ -42,6 +42,8 @@ func (p page) zoneLoss() figure {
 	switch loss := p.ZoneLoss; {
 	case p.Traffic.Unheard:
 		f.Value, f.Tone, f.Note = "unknown", "quiet", ""
+	case loss.Stops != "":
+		f.Value, f.Tone, f.Note = "no", "bad", "it would stop "+loss.Stops
 	case len(loss.Homeless) > 0:
 		f.Value, f.Tone, f.Note = "no", "bad", "modules fit only in "+loss.Zone
 	case !loss.Survives:

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -68,7 +69,7 @@ func same(a, b control.Orders, versions func(a, b control.VersionOrders) bool) b
 	return a.Stores == b.Stores && a.Revoked == b.Revoked && a.Closed == b.Closed &&
 		a.ReportEvery == b.ReportEvery && a.Stranded == b.Stranded && a.Recall == b.Recall &&
 		slices.Equal(a.Managers, b.Managers) && slices.Equal(a.SpareManagers, b.SpareManagers) &&
-		slices.EqualFunc(a.Versions, b.Versions, versions)
+		maps.Equal(a.ZoneContacts, b.ZoneContacts) && slices.EqualFunc(a.Versions, b.Versions, versions)
 }
 
 func sameVersion(a, b control.VersionOrders) bool {

@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
 
 	"github.com/placewell/placewell/internal/manager/planner/layout"
 	"github.com/placewell/placewell/internal/manager/planner/move"
+	"github.com/placewell/placewell/internal/manager/planner/search"
 )
 
 const (
@@ -28,12 +30,16 @@ type ZoneLoss struct {
 	// Confined lists the modules that run only in the zone, and Homeless those of them that the other machines could not run.
 	Confined []string `json:"confined,omitempty"`
 	Homeless []string `json:"homeless,omitempty"`
+	// Stops names the managers or a shard, if the loss would take its majority. The planner's caller sets it.
+	Stops string `json:"stops,omitempty"`
 	// MachinesNeeded is how many machines like these, spread evenly over the zones, would survive.
 	MachinesNeeded int `json:"machines_needed"`
 }
 
 func (l ZoneLoss) String() string {
 	switch cpu := fmt.Sprintf("the busiest machines would need %.0f%% of their CPU", 100*l.CPU); {
+	case l.Stops != "":
+		return fmt.Sprintf("would NOT survive the loss of zone %s: it would stop %s", l.Zone, l.Stops)
 	case len(l.Homeless) > 0:
 		return fmt.Sprintf("would NOT survive the loss of zone %s: the others lack the memory or the labels for %s", l.Zone, strings.Join(l.Homeless, ", "))
 	case !l.Survives:
@@ -140,54 +146,74 @@ func (p *Planner) respread() {
 	}
 }
 
-// zoneLoss returns nil unless the program is placed, and the fleet has lately had several zones.
+// zoneLoss returns nil unless the program is placed, the fleet has lately had several zones, and its load is known.
 func (p *Planner) zoneLoss() *ZoneLoss {
 	zones := zoneSizes(p.all)
 	delete(zones, "")
-	if !p.placed || len(zones) < 2 || len(p.wanted()) == 0 {
+	total, measured := p.usageOf(everyMachine)
+	if !p.placed || !measured || len(zones) < 2 || len(p.wanted()) == 0 {
 		return nil
 	}
-	total, _ := p.usageOf(everyMachine)
-	model, used := p.model(), total.Lately/1e6
+	model, used, busiest := p.model(), total.Lately/1e6, max(p.busiest(p.wanted()), 1)
 	var losses []ZoneLoss
 	for _, zone := range slices.Sorted(maps.Keys(zones)) {
-		losses = append(losses, p.lossOf(zone, model, used))
+		losses = append(losses, p.lossOf(zone, model, used, busiest))
 	}
 	worst := slices.MaxFunc(losses, func(a, b ZoneLoss) int { return cmp.Or(a.gravity()-b.gravity(), cmp.Compare(a.CPU, b.CPU)) })
 	worst.MachinesNeeded = p.machinesNeeded(worst, used, len(zones))
 	return &worst
 }
 
-// lossOf is given the cores that the fleet uses.
-func (p *Planner) lossOf(zone string, model *layout.Model, used float64) ZoneLoss {
+// lossOf is given the cores that the fleet uses, and its busiest kind's CPU as a multiple of the mean.
+func (p *Planner) lossOf(zone string, model *layout.Model, used, busiest float64) ZoneLoss {
 	var left layout.Layout
-	var held, allowed layout.Set
-	var power, memory float64
-	lost := 0
+	var held layout.Set
+	var power float64
+	rules := p.rulesWithout(zone)
 	for _, m := range p.members {
-		if m.Zone == zone {
-			lost++
-			continue
+		if m.Zone != zone {
+			left, _ = left.With(m.kind(m.Want))
+			held, power = held.Or(m.Want), power+cores(m.info)
 		}
-		left, _ = left.With(m.kind(m.Want))
-		held, allowed = held.Or(m.Want), allowed.Or(p.rules.Classes[m.Class].Allowed)
-		power, memory = power+cores(m.info), memory+float64(m.Memory)
 	}
 	confined := p.rules.Everything().Minus(held)
-	if memory < float64(p.rules.Memory(p.rules.Everything())) {
-		allowed = layout.Set{}
+	loss := ZoneLoss{Zone: zone, Confined: p.rules.Names(confined)}
+	if !confined.Empty() {
+		// A forecast must not draw on the planner's random numbers. The layout of a failed repair lacks the modules that found no room.
+		left, _ = search.Repair(&rules, left, rand.New(rand.NewPCG(0, 0)))
+		for _, kind := range left {
+			held = held.Or(kind.Modules)
+		}
+		loss.Homeless = p.rules.Names(confined.Minus(held))
 	}
-	loss := ZoneLoss{Zone: zone, Confined: p.rules.Names(confined), Homeless: p.rules.Names(confined.Minus(allowed))}
 	if power > 0 {
 		loss.CPU = used / power
 	}
-	// A layout that lacks a module is repaired, and the model cannot say how even the result would be.
 	// The loss of a small zone leaves the kinds about as even as they were.
-	if confined.Empty() && p.profile.Informed() && 2*mostZones*lost >= len(p.members) {
+	lost := len(p.members) - rules.Machines()
+	if len(loss.Homeless) == 0 && p.profile.Informed() && 2*mostZones*lost >= len(p.members) {
 		loss.CPU *= p.imbalance(model, left)
+	} else {
+		loss.CPU *= busiest
 	}
 	loss.Survives = loss.CPU <= survivableCPU && len(loss.Homeless) == 0
 	return loss
+}
+
+// rulesWithout returns the rules for the members outside a zone.
+func (p *Planner) rulesWithout(zone string) layout.Rules {
+	rules := p.rules
+	rules.Classes = slices.Clone(rules.Classes)
+	for _, m := range p.members {
+		class := &rules.Classes[m.Class]
+		if m.Zone == zone {
+			class.Machines--
+		}
+		if class.Machines == 0 {
+			class.Allowed = layout.Set{}
+		}
+	}
+	return rules
 }
 
 // machinesNeeded returns the size of the smallest even fleet whose other zones have the CPU and the memory for the program.
