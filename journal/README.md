@@ -20,6 +20,10 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [steering](steering.md) | Pairing machines, and weighing them by their CPU |
 | [pruning](pruning.md) | What each replacement of the standard library earns |
 | [roofline](roofline.md) | What a request must cost on a one-core machine, and what is left to gain |
+| [least-path](least-path.md) | The least that a request, a call and a write need, and what each layer earns |
+| [rollout-phases](rollout-phases.md) | What each phase of a rollout costs |
+| [zone-placement](zone-placement.md) | Keeping calls in their zone |
+| [zone-faults](zone-faults.md) | How work leaves a cut-off or lossy zone, and returns |
 | [full-size](full-size.md) | 600 machines at 250,000 requests a second |
 | [sick-machines](sick-machines.md) | Steering around a frozen, slow or lossy machine |
 | [earlier-figures](earlier-figures.md) | Measurements of single parts, with their methods |
@@ -38,6 +42,9 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [stalled-calls](stalled-calls.md) | Finding hung, spinning and leaked calls from counters |
 | **The gateway** | |
 | [ledger](ledger.md) | Running an idempotency key once, in two writes |
+| [overlapped-claims](overlapped-claims.md) | Writing a key's claim and answer during the request's hops |
+| [overload-connections](overload-connections.md) | Stopping a storm of connections, and shedding at the proxy |
+| [load-balancer](load-balancer.md) | Keeping HAProxy to the plan, and entering at a key's owner |
 | [express-lane](express-lane.md) | Plain HTTP/1.1 without net/http, and handing it the rest |
 | [gateway-cost](gateway-cost.md) | What a request touches in its gateway on real machines, and how much of that could go |
 | [replays](replays.md) | Who gets a replay, keyed redirects, and CORS |
@@ -71,6 +78,11 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [audit-log](audit-log.md) | Who writes the entry for a command, and narrow roles |
 | [stored-formats](stored-formats.md) | Raising formats during an upgrade, and refusing older releases |
 | [shared-rows](shared-rows.md) | The rules that transactions, backups and moves share |
+| [transactions-in-the-store](transactions-in-the-store.md) | Locks, decisions and counters, and where they depart from the design |
+| [transactions-in-programs](transactions-in-programs.md) | Who commits, the outcome `aborted`, and where a booking's CPU goes |
+| [continuous-backup](continuous-backup.md) | Shipping the log, and restoring to one instant |
+| [slot-moves](slot-moves.md) | Copying a slot while it serves, and a leader's memory |
+| [table-expiry](table-expiry.md) | Dates in rows, and walks that resume |
 | [manager-at-scale](manager-at-scale.md) | One leader and 5,000 nodes |
 | **Placement** | |
 | [placement-search](placement-search.md) | Finding overlapping shapes |
