@@ -100,6 +100,7 @@ func (c *Client) Post(w Write, leader Leader, posting Posting) bool {
 		l.search()
 		return false
 	}
+	l.watch() // This renews the path, and so the tickets' date, of a client that only posts.
 	ticket, err := l.writes.open(l.incarnation)
 	if err != nil {
 		return false
