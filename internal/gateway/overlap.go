@@ -76,7 +76,7 @@ func (q *claimRecipient) Receive(uint64) {
 func (id *identity) claim(ctx context.Context, key kv.Key, fingerprint ledger.Fingerprint, timeout time.Duration) (*ledger.Attempt, ledger.Verdict, error) {
 	book := id.gateway.ledger
 	attempt := book.NewAttempt(key, fingerprint, timeout)
-	if !id.mayOverlap() || !id.forwardEarly(attempt) {
+	if !id.mayOverlap(ctx) || !id.forwardEarly(attempt) {
 		return book.ClaimFor(ctx, attempt)
 	}
 	if id.overlap.err != nil && id.stream == nil {
@@ -90,12 +90,13 @@ func (id *identity) claim(ctx context.Context, key kv.Key, fingerprint ledger.Fi
 	return attempt, ledger.Verdict{Standing: ledger.Claimed}, nil
 }
 
-func (id *identity) mayOverlap() bool {
+func (id *identity) mayOverlap(ctx context.Context) bool {
+	deadline, _ := ctx.Deadline()
 	switch {
-	case !id.version.overlaps || id.called:
+	case !id.version.overlaps || id.called || id.match.entry == nil:
 	case retriesOf(id.header) > 0: // Its key is probably taken.
 	case len(id.bodyRead()) > maxInlineBody: // It is dear to send twice.
-	case id.match.entry == nil || id.match.entry.Timeout < 2*kv.ReceiptTimeout: // A slow claim would make it unknown, and not refused.
+	case time.Until(deadline) < 2*kv.ReceiptTimeout: // A slow claim would make it unknown, and not refused.
 	default:
 		return id.gateway.overlapCredit.earn()
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/relay"
 )
 
 // commitTime is how long a postingStore takes for a write.
@@ -209,5 +210,54 @@ func TestAGatewayStopsOverlappingWhileThatFails(t *testing.T) {
 		if tried := triedOf("b"); tried > 5*mostCredit/refusedCost+1 {
 			t.Errorf("%d replays were sent to a process", tried)
 		}
+	})
+}
+
+// The gateway adds a header for a traced program, which must not become a part of what a retry repeats.
+func TestForwardingARequestLeavesItsFingerprintAlone(t *testing.T) {
+	for name, c := range map[string]struct {
+		status       int
+		first, retry []string
+	}{
+		"the retry has kept a cookie": {status: http.StatusOK, retry: []string{"Cookie", "visit=1"}},
+		"the answer is a 304":         {http.StatusNotModified, []string{"If-None-Match", `"a"`}, []string{"If-None-Match", `"a"`, "Retry-Attempt", "1"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := newOverlapRig(t, func(w http.ResponseWriter, request *http.Request) {
+					if request.Header.Get(relay.WaitedHeader) == "" {
+						t.Error("the process was not told how long the request had waited")
+					}
+					w.Header().Set("Set-Cookie", "visit=1")
+					w.WriteHeader(c.status)
+				})
+				r.versions[1].traced = true
+				for _, headers := range [][]string{c.first, c.retry} {
+					r.expect(r.post("/only", "", append(headers, keyHeader, "k")...), c.status, "done")
+				}
+				r.expectRuns(1)
+			})
+		})
+	}
+}
+
+func TestASlowStoreRefusesARequestWhoseBindingTookMostOfItsTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newOverlapRig(t, booked)
+		const timeout = time.Second
+		r.versions[1].headers.caller, r.versions[1].entries[1].Timeout = "X-Tenant", timeout
+		var slow atomic.Bool
+		swap := r.store.swap
+		r.store.swap = func(ctx context.Context, w kv.Write) (kv.Record, bool, error) {
+			if slow.Load() {
+				time.Sleep(timeout - kv.ReceiptTimeout/2)
+			}
+			return swap(ctx, w)
+		}
+		slow.Store(true)
+		r.expect(r.book("k"), http.StatusServiceUnavailable, "refused")
+		slow.Store(false)
+		r.expectRuns(0)
+		r.mustBook("k", "booked")
 	})
 }

@@ -169,6 +169,9 @@ func (q *request) forward(began time.Time) error {
 	}
 	relayed.Header, relayed.Local, relayed.Claim = q.header, q.local, q.overlap.claim
 	q.encoded = relayed.Append(buffer.Grow(q.encoded, len(relayed.Body)+512))
+	if q.version.traced {
+		q.header = q.header.Without(relay.WaitedHeader) // A fingerprint may yet be taken, and covers only what the client sent.
+	}
 	if q.replyRoom == nil {
 		q.replyRoom = make([]byte, 0, usualReply)
 	}
