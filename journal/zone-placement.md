@@ -52,3 +52,4 @@ with one zone and 1.9 s with three. With 50 zones it took 4.3 s, and the forecas
 - Holding the layout for ten minutes after a loss was tried, and dropped, since it would leave a module on one machine for that long. The survivors
   regroup at once if their layout is uneven and short of CPU, and otherwise by the usual rules. In a simulated loss that failed 27% of requests, in a
   rollout, that began within 5 s. 2% still failed after 15 s, and none after 25, which is the bound in the test. The goal of 15 s is missed there.
+  The regrouping at once is superseded: [it failed more requests than it saved](bugs/survivors-regroup-into-an-outage.md).

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/manager/evacuation"
@@ -17,16 +18,18 @@ import (
 // evacuate decides which zones get less than their share of the work, and returns each machine's site.
 func (d *dispatcher) evacuate(serving control.Version, snapshot fleet.Snapshot) map[string]route.Site {
 	var machines []evacuation.Machine
+	controls := d.controls.Load()
 	for _, n := range snapshot.Nodes {
 		// Until a version serves there is no work to withhold, and zones are only coming up for the first time.
 		if v := d.versions[serving]; serving != 0 && n.Up && !n.Leaving && !n.Shunned {
 			machines = append(machines, evacuation.Machine{
 				Name: n.Machine.Name, Zone: n.Machine.Zone, Cores: n.Machine.Cores, CPU: min(n.CPU, 1),
 				Loss: n.RecentLoss(), Ready: v != nil && v.readyOn(n), Overloaded: n.Overloaded,
+				Drained: controls.Drains(n.Machine.Name, n.Machine.Zone), Older: n.Machine.Release < release.Current,
 			})
 		}
 	}
-	plan := d.evacuator.Step(clock.Now(), machines, d.controls.Load().DrainedZones)
+	plan := d.evacuator.Step(clock.Now(), machines, controls.DrainedZones)
 	d.announceLossy(*d.evacuation.Swap(&plan), plan)
 	sites := make(map[string]route.Site, len(snapshot.Nodes))
 	for _, n := range snapshot.Nodes {

@@ -40,6 +40,10 @@ type Machine struct {
 	Ready bool
 	// Overloaded says that requests leave it no CPU.
 	Overloaded bool
+	// Drained says that it may run no modules, so its cores are no room for another zone's work.
+	Drained bool
+	// Older says that it runs v0.6.0, which counts no Loss.
+	Older bool
 }
 
 // Plan says what to withhold. The zero value withholds nothing.
@@ -91,6 +95,9 @@ func (c *Controller) Step(now clock.Time, machines []Machine, drained []string) 
 		}
 	}
 	c.lossy = c.findLossy()
+	if slices.ContainsFunc(machines, func(m Machine) bool { return m.Older }) {
+		c.lossy = "" // The zone that is upgraded first would stand out.
+	}
 	if _, after := c.cpuWithout(c.lossy); c.lossy != "" && (c.lossy == c.resting || after < roomyCPU && now >= c.retryAt) {
 		c.rest(now, c.lossy)
 	}
@@ -138,7 +145,7 @@ func (c *Controller) cpuWithout(zone string) (now, after float64) {
 		for _, m := range machines {
 			if name == zone {
 				moved += m.CPU * m.Cores
-			} else {
+			} else if !m.Drained {
 				cores, used = cores+m.Cores, used+m.CPU*m.Cores
 			}
 		}

@@ -123,3 +123,18 @@ func TestADrainedZoneServesOnlyIfNoOtherIsUp(t *testing.T) {
 	w.drained = nil
 	w.after(13, "a", 0.5)
 }
+
+func TestDrainedMachinesAreNoRoomForALossyZonesWork(t *testing.T) {
+	w := newWorld(t, 0.6, "a", "b", "c")
+	w.zones["b"].Drained, w.zones["b"].CPU = true, 0.1
+	w.zones["a"].Loss[1] = 0.02
+	w.after(1, "a", 0)
+}
+
+// The whole network loses packets here, but only the zone that was upgraded first says so.
+func TestAnUpgradedZoneDoesNotStandOutAgainstOlderOnes(t *testing.T) {
+	w := newWorld(t, 0.3, "a", "b", "c")
+	w.zones["b"].Older, w.zones["c"].Older = true, true
+	w.zones["a"].Loss[1] = 0.005
+	w.after(1, "a", 0)
+}

@@ -1,11 +1,13 @@
 package planner_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/placewell/placewell/internal/manager/planner/simulate"
+	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 // An autoscaler follows the forecast, so one that took a busy fleet for an idle one would remove most of it.
@@ -39,4 +41,47 @@ func TestAModuleThatFitsOnlyOneZonesMachinesIsNamed(t *testing.T) {
 	if loss.Survives || loss.Zone != "zone1" || !slices.Equal(loss.Homeless, []string{large.Name}) {
 		t.Errorf("the forecast is %#v", loss)
 	}
+}
+
+// brokenForecast loses the zone that a fleet can least spare, at a multiple of the usual rate. It returns whether
+// the fleet was to survive that, and an error if it was, but requests then failed for lack of CPU.
+func brokenForecast(t *testing.T, seed uint64, rate float64, sizes ...int) (survives bool, _ error) {
+	c := serve(t, inZones(newCluster(larkspur(t), sizes[0]+sizes[1]+sizes[2], seed), sizes...), time.Minute)
+	c.Rate *= rate
+	c.Run(40 * time.Second)
+	loss := c.Planner.Summary().ZoneLoss
+	if !loss.Survives {
+		return false, nil
+	}
+	c.MayLose = true
+	c.Planner.TakeNotes()
+	setDown(c, loss.Zone, true)
+	for second := range 50 {
+		if c.Run(time.Second); c.Last.Failed > 0 {
+			return true, fmt.Errorf("the fleet %v, but after %d s %.2f of the requests fail: %q", loss, second, c.Last.Failed, c.Planner.TakeNotes())
+		}
+	}
+	return true, nil
+}
+
+func TestSurvivorsThatFailNothingMakeNoMoveThatWould(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(2) {
+		if survives, err := brokenForecast(t, seed+1, 1.3, 4, 4, 4); !survives || err != nil {
+			t.Errorf("with seed %d the forecast is %v: %v", seed+1, survives, err)
+		}
+	}
+}
+
+func TestTheForecastCountsTheCallsThatARepairAdds(t *testing.T) {
+	t.Parallel()
+	if _, err := brokenForecast(t, 2, 1.1, 2, 2, 2); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestTheForecastHoldsNearItsBoundInUnevenZones(t *testing.T) {
+	t.Parallel()
+	_, err := brokenForecast(t, 2, 1.3, 12, 8, 4)
+	knownbug.Expect(t, "forecast-near-its-bound", err)
 }

@@ -24,6 +24,8 @@ type offer struct {
 	overload float64
 	// cpuSaturated is set if some machine has lately had no CPU to spare for a start.
 	cpuSaturated bool
+	// overloads is set if some layout on the way would be short of CPU.
+	overloads bool
 }
 
 // paysWithin reports whether a gain that is more than noise earns the price on that
@@ -37,6 +39,9 @@ func (p *Planner) affordablePace(model *layout.Model, current layout.Layout, why
 	o, failing := &p.review.offer, p.overload()
 	total, ok := p.usageOf(everyMachine)
 	switch {
+	// A lost zone leaves modules with few replicas, and the score would pay any price to mend that. It is not worth failed requests.
+	case failing == 0 && o.overloads && p.informed && p.zoneIsLost():
+		return 0
 	case failing == 0 && o.share == hurriedShare: // the overload in which it was found has ended
 		return p.affordableShare()
 	// A layout that was made without traffic is left at once, since costs measured under it predict little.
@@ -140,7 +145,7 @@ func (p *Planner) quote(model *layout.Model, current, target layout.Layout, chan
 			trip, o.share = gentle, gentleShare
 		}
 	}
-	o.price, o.ends = trip.price, trip.ends
+	o.price, o.ends, o.overloads = trip.price, trip.ends, trip.overloads
 	for i, reached := range trip.ends {
 		m := members[i]
 		o.price += idleWhileChanging * p.rules.ChangeCost(m.Want, reached)

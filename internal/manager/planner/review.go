@@ -103,7 +103,7 @@ func (p *Planner) reviewPeriodically() {
 		return
 	}
 	why := p.replanReason()
-	if why == "" || why != zoneLost && absent && p.informed && p.overload() == 0 {
+	if why == "" || absent && p.informed && p.overload() == 0 {
 		return
 	}
 	p.consider(why, min(elapsed, 2*profile.Period).Seconds())
@@ -118,7 +118,6 @@ type replanReason string
 const (
 	firstTraffic replanReason = "first traffic"
 	secondLook   replanReason = "costs measured again"
-	zoneLost     replanReason = "a zone is lost"
 	lasting      replanReason = "the saving has lasted"
 )
 
@@ -129,8 +128,8 @@ func (p *Planner) replanReason() replanReason {
 		return ""
 	case !p.informed && p.profile.Informed():
 		return firstTraffic
-	case p.zoneIsLost() && (p.overload() > 0 || p.outOfRoom()):
-		return zoneLost
+	case p.outOfRoom():
+		return lasting
 	// What a burst does to the costs says nothing about the layout to keep.
 	case p.controls.Rollout, p.controls.Evacuating, p.profile.InBurst() && p.overload() == 0:
 		return ""
@@ -146,7 +145,7 @@ func (p *Planner) consider(why replanReason, seconds float64) {
 	r, o := &p.review, &p.review.offer
 	model, current := p.model(), p.wanted()
 	score := model.Score(current) / model.RequestCPU()
-	if why == firstTraffic || why == secondLook || r.searchDue(p.now, model.Shares(), score) {
+	if why != lasting || r.searchDue(p.now, model.Shares(), score) {
 		var rest func()
 		if why == lasting && p.overload() == 0 && (r.shares == nil || !differ(model.Shares(), r.shares)) {
 			rest = p.controls.Rest
@@ -170,8 +169,6 @@ func (p *Planner) consider(why replanReason, seconds float64) {
 	case share == 0:
 	case why == firstTraffic:
 		accept = o.gain > 0
-	case why == zoneLost:
-		accept = o.gain >= minGain && o.paysWithin(usualHorizon, len(p.members))
 	case why == secondLook:
 		accept = o.paysWithin(quickPayback, len(p.members))
 		if !p.steady(model, current) || o.savesCalls(model, current) {
@@ -188,12 +185,12 @@ func (p *Planner) consider(why replanReason, seconds float64) {
 		p.note("regrouping to gain %.0f%% at a price of %.0f machine-seconds (%s; the busiest kind has %.2f times the mean CPU; %.0f%% of requests fail; a call costs %.0f µs)",
 			100*o.gain, o.price, why, p.busiest(current), 100*p.overload(), model.Traffic.Call)
 		p.adopt(o.wants, regroup, share)
-		p.migration.urgent = why == zoneLost
+		p.migration.urgent = p.outOfRoom()
 	}
 	if accept || why == firstTraffic {
 		p.expectSpeeds()
 	}
-	if why == firstTraffic || why == secondLook {
+	if why != lasting {
 		p.informed, r.provisional = true, why == firstTraffic && accept
 		p.revision++
 	}

@@ -19,6 +19,8 @@ const (
 	survivableCPU = 0.85
 	// With more than mostZones, each is too small a part of the fleet to be worth a copy of every kind.
 	mostZones = 5
+	// forecastIterations of Balance are a third of what routing takes, since every status asks for a forecast.
+	forecastIterations = 40
 )
 
 // ZoneLoss says how the fleet would fare at its present load, if it lost the zone that it can least spare.
@@ -109,23 +111,8 @@ func (p *Planner) exposedByMove() bool {
 	return !wanted.Minus(inSeveral((*machine).Routed)).Empty()
 }
 
-// outOfRoom reports whether the layout is uneven, and its busiest machines need more than survivableCPU.
-func (p *Planner) outOfRoom() bool {
-	total, ok := p.usageOf(everyMachine)
-	if !ok || !p.profile.Informed() {
-		return false
-	}
-	imbalance := p.imbalance(p.model(), p.wanted())
-	return imbalance > layout.Tolerable && imbalance*total.Used/total.Available > survivableCPU
-}
-
-// imbalance returns the busiest kind's CPU as a multiple of the mean, when routing evens them out as far as it can.
-func (p *Planner) imbalance(model *layout.Model, l layout.Layout) float64 {
-	const iterations = 40
-	model.Use(1)
-	ratios, _ := model.Busyness(model.Balance(l, iterations), model.Shares(), nil)
-	return max(slices.Max(ratios), 1)
-}
+// outOfRoom reports whether a zone is lost, and the others fail requests for lack of CPU. No rollout holds up a move then.
+func (p *Planner) outOfRoom() bool { return p.zoneIsLost() && p.overload() > 0 }
 
 // respread gives each zone its share of each kind again, after machines have come or gone.
 func (p *Planner) respread() {
@@ -154,18 +141,29 @@ func (p *Planner) zoneLoss() *ZoneLoss {
 	if !p.placed || !measured || len(zones) < 2 || len(p.wanted()) == 0 {
 		return nil
 	}
-	model, used, busiest := p.model(), total.Lately/1e6, max(p.busiest(p.wanted()), 1)
+	now := presentLoad{model: p.model(), cores: total.Lately / 1e6, busiest: max(p.busiest(p.wanted()), 1)}
+	now.model.Use(total.Lately / total.Available)
+	_, now.requestCPU = now.model.Busyness(now.model.Balance(p.wanted(), forecastIterations), now.model.Shares(), nil)
+	now.model.Use(1) // Full machines spend calls on keeping the kinds even.
 	var losses []ZoneLoss
 	for _, zone := range slices.Sorted(maps.Keys(zones)) {
-		losses = append(losses, p.lossOf(zone, model, used, busiest))
+		losses = append(losses, p.lossOf(zone, now))
 	}
 	worst := slices.MaxFunc(losses, func(a, b ZoneLoss) int { return cmp.Or(a.gravity()-b.gravity(), cmp.Compare(a.CPU, b.CPU)) })
-	worst.MachinesNeeded = p.machinesNeeded(worst, used, len(zones))
+	worst.MachinesNeeded = p.machinesNeeded(worst, now.cores, len(zones))
 	return &worst
 }
 
-// lossOf is given the cores that the fleet uses, and its busiest kind's CPU as a multiple of the mean.
-func (p *Planner) lossOf(zone string, model *layout.Model, used, busiest float64) ZoneLoss {
+// presentLoad is what a forecast starts from.
+type presentLoad struct {
+	model *layout.Model
+	// cores is how many the fleet uses, and requestCPU what the model says that a request takes of them.
+	cores, requestCPU float64
+	// busiest is the CPU that the busiest kind reports, as a multiple of the mean.
+	busiest float64
+}
+
+func (p *Planner) lossOf(zone string, now presentLoad) ZoneLoss {
 	var left layout.Layout
 	var held layout.Set
 	var power float64
@@ -187,14 +185,15 @@ func (p *Planner) lossOf(zone string, model *layout.Model, used, busiest float64
 		loss.Homeless = p.rules.Names(confined.Minus(held))
 	}
 	if power > 0 {
-		loss.CPU = used / power
+		loss.CPU = now.cores / power
 	}
-	// The loss of a small zone leaves the kinds about as even as they were.
+	// What is left may be uneven, and need more remote calls. The loss of a small zone leaves the kinds about as even as they were.
 	lost := len(p.members) - rules.Machines()
-	if len(loss.Homeless) == 0 && p.profile.Informed() && 2*mostZones*lost >= len(p.members) {
-		loss.CPU *= p.imbalance(model, left)
+	if len(loss.Homeless) == 0 && p.profile.Informed() && now.requestCPU > 0 && 2*mostZones*lost >= len(p.members) {
+		ratios, requestCPU := now.model.Busyness(now.model.Balance(left, forecastIterations), now.model.Shares(), nil)
+		loss.CPU *= max(slices.Max(ratios), 1) * max(requestCPU/now.requestCPU, 1)
 	} else {
-		loss.CPU *= busiest
+		loss.CPU *= now.busiest
 	}
 	loss.Survives = loss.CPU <= survivableCPU && len(loss.Homeless) == 0
 	return loss

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/manager/planner/simulate"
+	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 // inZones divides a cluster's machines, in order, into zones of the given sizes.
@@ -44,9 +45,14 @@ func wantSpread(t *testing.T, c *simulate.Cluster) {
 func TestEachZoneHoldsEveryModuleThatItCan(t *testing.T) {
 	t.Parallel()
 	for _, sizes := range [][]int{{8, 8, 8}, {30, 18, 12}, {67, 67, 66}} {
-		c := inZones(newCluster(larkspur(t), sizes[0]+sizes[1]+sizes[2], 1), sizes...)
-		c.Planner.ScaleEffort(10 * quick)
-		wantSpread(t, serve(t, c, 90*time.Second))
+		t.Run(fmt.Sprint(sizes), func(t *testing.T) {
+			t.Parallel()
+			c := inZones(newCluster(larkspur(t), sizes[0]+sizes[1]+sizes[2], 1), sizes...)
+			if sizes[0] > 2*sizes[2] {
+				c.Planner.ScaleEffort(10 * quick) // A brief search does not suit zones as uneven as these.
+			}
+			wantSpread(t, serve(t, c, 90*time.Second))
+		})
 	}
 }
 
@@ -133,7 +139,13 @@ func TestSurvivorsThatAreOutOfRoomRegroupAtOnceEvenInARollout(t *testing.T) {
 	if after := c.Planner.Summary().Starts; after.Move == before.Move {
 		t.Errorf("without %d machines, the starts went from %+v to %+v, and the fleet has %+v", len(doomed), before, after, c.Last)
 	}
-	c.Run(20 * time.Second)
+	c.Run(10 * time.Second)
+	var late error
+	if c.Last.Failed > 0 {
+		late = fmt.Errorf("after 15 s, %.2f of the requests fail", c.Last.Failed)
+	}
+	knownbug.Expect(t, "survivors-regroup-slowly", late)
+	c.Run(10 * time.Second)
 	if c.Last.Failed > 0 {
 		t.Errorf("after 25 s, %.2f of the requests fail: %q", c.Last.Failed, c.Planner.TakeNotes())
 	}
