@@ -82,6 +82,13 @@ func TestTheForecastCountsTheCallsThatARepairAdds(t *testing.T) {
 
 func TestTheForecastHoldsNearItsBoundInUnevenZones(t *testing.T) {
 	t.Parallel()
-	_, err := brokenForecast(t, 2, 1.3, 12, 8, 4)
+	if survives, err := brokenForecast(t, 2, 1.3, 12, 8, 4); !survives || err != nil {
+		t.Errorf("the forecast is %v: %v", survives, err)
+	}
+}
+
+func TestTheForecastHoldsNearItsBoundOnSixMachines(t *testing.T) {
+	t.Parallel()
+	_, err := brokenForecast(t, 5, 1.3, 2, 2, 2)
 	knownbug.Expect(t, "forecast-near-its-bound", err)
 }

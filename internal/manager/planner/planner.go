@@ -103,7 +103,7 @@ type Planner struct {
 	placed, live, informed bool
 	problem                error
 	repairAt               clock.Time
-	// disturbedAt is when CPU last went to starting modules, or perhaps to another version.
+	// disturbedAt is when CPU last went to starting modules, or perhaps to another version, or shifted with a zone's loss.
 	disturbedAt clock.Time
 	// saturatedAt is when a machine last reported that requests took all its CPU.
 	saturatedAt clock.Time
@@ -184,7 +184,13 @@ func (p *Planner) Step(now clock.Time, machines []Machine, controls Controls) (c
 		return p.plan, false
 	}
 	p.now = now
+	resized := len(machines) != len(p.present)
 	changed := p.readFleet(machines, controls)
+	if resized && p.zoneIsLost() {
+		// Means that span the loss would make some machines seem faster than they are, and
+		// routing would swamp those. The next report of each still covers some time before it.
+		p.disturbedAt = now.Add(profile.Period)
+	}
 	switch {
 	case !p.placed && !p.unsized.Empty():
 		p.probe()
@@ -198,7 +204,7 @@ func (p *Planner) Step(now clock.Time, machines []Machine, controls Controls) (c
 	p.noteHolders()
 	p.noteCopies()
 	if p.controls.Frozen || p.controls.Rollout || p.controls.Evacuating || p.migration.cause != none || !p.live {
-		p.disturbedAt = now
+		p.disturbedAt = max(p.disturbedAt, now)
 	}
 	p.judgeReadiness()
 	return p.publish()
