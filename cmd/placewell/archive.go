@@ -117,14 +117,15 @@ type pastFlags struct {
 
 func addPastFlags(cmd *cobra.Command) *pastFlags {
 	f := new(pastFlags)
-	cmd.Flags().Func("at", "a `time` such as 2027-01-08T15:04:05Z (default the latest that the backup has)", func(text string) error {
+	parseAt := func(text string) error {
 		at, err := time.Parse(time.RFC3339, text)
 		if err != nil {
 			return errors.New("give a date, a time and a zone, as in 2027-01-08T15:04:05Z or 2027-01-08T16:04:05+01:00")
 		}
 		f.at = max(kv.InstantOf(at), 1)
 		return nil
-	})
+	}
+	cmd.Flags().Var(parsedBy(parseAt), "at", "a `time` such as 2027-01-08T15:04:05Z (default the latest that the backup has)")
 	cmd.Flags().StringVar(&f.scratch, "scratch", "", "a `directory` with room for one copy of the store (default $TMPDIR)")
 	return f
 }

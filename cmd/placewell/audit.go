@@ -81,6 +81,23 @@ func (o operator) audited(cmd *cobra.Command, run func(context.Context, operator
 	return err
 }
 
+// A parsedFlag is like a flag of pflag's Func, but it keeps its texts, for the audit log.
+type parsedFlag struct {
+	parse func(string) error
+	texts []string
+}
+
+func parsedBy(parse func(string) error) *parsedFlag { return &parsedFlag{parse: parse} }
+
+func (f *parsedFlag) Set(text string) error {
+	f.texts = append(f.texts, text)
+	return f.parse(text)
+}
+
+func (f *parsedFlag) String() string { return strings.Join(f.texts, ",") }
+
+func (*parsedFlag) Type() string { return "string" }
+
 func nameOf(cmd *cobra.Command) string { return strings.TrimPrefix(cmd.CommandPath(), "placewell ") }
 
 // commandLine returns a command as it could be typed. Its flags come first, so that a long list of arguments cannot hide one.

@@ -70,7 +70,7 @@ func fieldFlags(cmd *cobra.Command, d *admin.Deploy) {
 			return err
 		}
 	}
-	cmd.Flags().Func("erase", "erase a removed field, named as `TABLE:FIELD`, from every record; may be repeated", addTo(&d.Erase))
+	cmd.Flags().Var(parsedBy(addTo(&d.Erase)), "erase", "erase a removed field, named as `TABLE:FIELD`, from every record; may be repeated")
 	cmd.Flags().StringArrayVar(&d.Expire, "expire", nil, "let a new or shorter state.KeepFor delete the old records of a `TABLE`; may be repeated")
-	cmd.Flags().Func("revive", "let a removed field, named as `TABLE:FIELD`, return with its old values; may be repeated", addTo(&d.Revive))
+	cmd.Flags().Var(parsedBy(addTo(&d.Revive)), "revive", "let a removed field, named as `TABLE:FIELD`, return with its old values; may be repeated")
 }
