@@ -87,6 +87,15 @@ func (g *Group) Commands(after uint64) (commands [][]byte, last uint64, err erro
 	return commands, last, err
 }
 
+// LogStart returns the earliest entry whose followers Commands can still give.
+func (g *Group) LogStart() uint64 {
+	status, _ := g.Status()
+	if first, _ := g.log.Extent(); first != 0 {
+		return min(first-1, status.Applied)
+	}
+	return status.Applied
+}
+
 // keptForBackup returns the entry after which Config.KeepLog wants the log kept.
 func (g *Group) keptForBackup() uint64 {
 	if g.config.KeepLog != nil {

@@ -1,7 +1,9 @@
 package store_test
 
 import (
+	"context"
 	"errors"
+	"os"
 	"strings"
 	"testing"
 
@@ -76,7 +78,11 @@ func TestAGapInAContinuousBackupIsNeverPassedOverInSilence(t *testing.T) {
 	a.plan = kv.BackupPlan{}
 	must.Eventually(t, "the backup has stopped", func() bool { return a.progress(0) == kv.BackupProgress{} })
 	r.run(2)
+	// This log is too short to be trimmed, so it would be shipped after all. Another target takes it.
+	c.startBackup(kv.BackupTarget{Location: c.dir + "/elsewhere"})
+	plan.Given++
 	a.plan = plan
+	must.Eventually(t, "the backup is back", func() bool { return a.progress(0).Plan == plan.Given })
 	wantValues(t, a.tablesAt(a.awaitShipped(), "rounds"), "3", roundKeys()...)
 	if err := a.restoreInto(t.Context(), c, restore.Store{At: before, Replace: true}); !errors.Is(err, restore.ErrLoss) {
 		t.Errorf("a restore to before the gap gave %v", err)
@@ -86,6 +92,40 @@ func TestAGapInAContinuousBackupIsNeverPassedOverInSilence(t *testing.T) {
 		t.Errorf("a restore into the gap gave %v", err)
 	}
 	wantValues(t, r.client, "3", roundKeys()...)
+}
+
+// A command that is killed while it empties a shard's servers leaves them like this.
+func TestAContinuousBackupIsRestoredOverAShardThatHasNoMajority(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	servers := c.addShard(3, "")
+	a, r := c.startBackup(c.backupDirectory()), &rounds{t: t, client: c.client(pki.Process)}
+	r.run(1)
+	order := restore.Store{At: a.awaitShipped(), Replace: true}
+	r.run(1)
+	ctx, kill := context.WithCancel(t.Context())
+	defer kill()
+	first := order
+	first.Say = func(step string) {
+		if strings.HasPrefix(step, "replacing") {
+			kill()
+		}
+	}
+	if a.restoreInto(ctx, c, first) == nil {
+		t.Fatal("the restore was not interrupted")
+	}
+	for _, s := range servers[1:] {
+		s.stop()
+		must.Pass(t, os.RemoveAll(s.config.Dir))
+	}
+	for _, s := range servers[1:] {
+		s.start()
+	}
+	if err := a.restoreInto(t.Context(), c, restore.Store{At: order.At}); err == nil || !strings.Contains(err.Error(), "--replace") {
+		t.Fatalf("while one server had the shard's state, the restore gave %v", err)
+	}
+	must.Pass(t, a.restoreInto(t.Context(), c, order))
+	wantValues(t, c.store(), "1", roundKeys()...)
 }
 
 func TestAContinuousBackupIsNotRestoredIntoPostgres(t *testing.T) {

@@ -87,7 +87,9 @@ func (s *shipper) run(ctx context.Context) {
 		return
 	}
 	if chain := archive.ChainName(in.Settings, began.Group, replica.RecoveryEpoch(began.Term)); s.progress.Chain != chain {
-		s.progress = kv.BackupProgress{Chain: chain, From: began.Applied, Index: began.Applied}
+		// A shard that was added or restored may have served already, and a restore to an earlier instant needs the keys of those requests.
+		start := s.group.LogStart()
+		s.progress = kv.BackupProgress{Chain: chain, From: start, Index: start}
 	}
 	// A new plan may have a shorter retention, to make room on a full target.
 	mustPrune := s.progress.Plan != s.plan.Given
@@ -145,13 +147,13 @@ func (s *shipper) noteOutcome(ctx context.Context, last *error, err error) {
 
 // shipLog ships the log at least as far as it goes now.
 func (s *shipper) shipLog(ctx context.Context) error {
-	if err := s.archive.CheckClaim(ctx, s.backups.cluster); err != nil {
-		return err
-	}
 	noted := s.state()
 	noted.Problem = ""
 	// A shard that has stopped, or whose disk is full, refuses this and may still have log to ship.
 	_ = s.change(ctx, func(b *shard.Batch) { b.NoteProgress(noted) })
+	if err := s.archive.CheckClaim(ctx, s.backups.cluster); err != nil {
+		return err
+	}
 	var end archive.Segment
 	err := s.viewAnyShard(ctx, nil, func(v *shard.View) { end = archive.Segment{Instant: v.Instant(), State: stateOf(v.Inspect())} })
 	for more := true; more && err == nil; {

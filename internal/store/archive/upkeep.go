@@ -37,8 +37,9 @@ func (a *Archive) Prune(ctx context.Context, catalog Catalog, own string, horizo
 			needed[own+filesFolder+hash] = true
 		}
 	}
+	// Log from before the first base has keys that a restore to an earlier instant must keep.
 	for _, s := range slices.Concat(chain.Runs...) {
-		needed[s.name(own)] = s.Last >= oldest
+		needed[s.name(own)] = s.Last >= oldest || s.Instant >= horizon
 	}
 	deleting, ctx := errgroup.WithContext(ctx)
 	deleting.SetLimit(transfers)

@@ -73,7 +73,7 @@ func (c *Client) Restore(ctx context.Context, backup io.ReadSeeker, beginGenerat
 	if err := readBackup(io.TeeReader(backup, hash), func(*Page) error { return nil }); err != nil {
 		return err
 	}
-	topology, err := c.AwaitShards(ctx, m)
+	topology, err := AwaitShards(ctx, m, c.Inspector(ctx))
 	if err != nil {
 		return err
 	}
@@ -106,13 +106,10 @@ func (c *Client) Restore(ctx context.Context, backup io.ReadSeeker, beginGenerat
 }
 
 // AwaitShards returns the accounts of all the shards of m.
-func (c *Client) AwaitShards(ctx context.Context, m *Map) (*Topology, error) {
-	draw := func() Topology {
-		return DiscoverTopology(m, c.Inspector(ctx))
-	}
-	topology := draw()
+func AwaitShards(ctx context.Context, m *Map, inspect Inspector) (*Topology, error) {
+	topology := DiscoverTopology(m, inspect)
 	for end := time.Now().Add(startsWithin); topology.Silence() != "" && time.Now().Before(end) && sleep.For(ctx, maxPause); {
-		topology = draw()
+		topology = DiscoverTopology(m, inspect)
 	}
 	if silence := topology.Silence(); silence != "" {
 		return nil, fmt.Errorf("%s; start all its servers, empty if their disks are lost, or give up these addresses with `placewell shard forget`", silence)

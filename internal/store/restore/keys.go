@@ -43,6 +43,49 @@ func (r *Store) checkLoss(catalog archive.Catalog, at kv.Instant, willClose func
 	return nil
 }
 
+// checkShipped fails if a shard has, or had, writes of which no chain tells.
+func checkShipped(catalog archive.Catalog, topology *kv.Topology) error {
+	ofStore := func(c *archive.Chain) bool { return c.Store == topology.Map.Store() }
+	for _, i := range topology.Map.Present() {
+		in := topology.Shards[i]
+		written := in.Answered() && in.Used
+		covers := func(c *archive.Chain) bool {
+			if written {
+				return c.Name == in.Backup.Chain && (in.Stopped || isShipping(topology, c))
+			}
+			return ofStore(c) && c.Shard == i
+		}
+		if (written || slices.ContainsFunc(catalog, ofStore)) && !slices.ContainsFunc(catalog, covers) {
+			return fmt.Errorf("the last writes of shard %d were never backed up, and %w", i+1, ErrLoss)
+		}
+	}
+	return nil
+}
+
+// checkLaterChains fails unless each chain that began after at did so before any client had written to its shard.
+func (r *Store) checkLaterChains(ctx context.Context, catalog archive.Catalog, at kv.Instant) error {
+	for _, c := range catalog {
+		if len(c.Runs) == 0 || c.Runs[0][0].Instant <= at || len(c.Bases) > 0 && c.Bases[0].Instant <= at {
+			continue
+		}
+		err := r.From.ReadLog(ctx, c.Name, c.Runs[0][:1], func(commands [][]byte) error {
+			if !slices.ContainsFunc(commands, leavesUnused) {
+				return fmt.Errorf("the backup lacks the first writes of shard %d, up to %v, and %w", c.Shard+1, c.Runs[0][0].Instant, ErrLoss)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func leavesUnused(encoded []byte) bool {
+	command, err := embedded.ParseCommand(encoded)
+	return err == nil && !shard.UsedIn(command.Rows)
+}
+
 // keepLaterKeys adds to the copies each record of space that was written after their instant, and has not expired since.
 // It also moves their time on to the end of the backup. A second call reads only what is new.
 func (p *Past) keepLaterKeys(ctx context.Context, catalog archive.Catalog, m *kv.Map, space string) error {

@@ -100,20 +100,42 @@ func (r *Store) group(servers []string) replica.Operator {
 	return replica.Operator{Dialer: r.Dialer, Role: pki.Store, Members: servers}
 }
 
+// inspector does not wait for a shard that has empty servers and no leader, as one that an interrupted restore
+// has half emptied. It gives that as both empty and used, since its other servers may have records.
+func (r *Store) inspector(ctx context.Context) kv.Inspector {
+	return func(want kv.ShardID, servers []string) kv.Inspection {
+		in := r.Client.Inspector(ctx)(want, servers)
+		if in.Answered() || in.Empty {
+			return in
+		}
+		statuses := r.group(servers).Statuses(ctx)
+		empty := func(s replica.Status) bool { return s.Applied == 0 }
+		mayServe := func(s replica.Status) bool { return s.Unreachable || s.Leading }
+		if slices.ContainsFunc(statuses, empty) && !slices.ContainsFunc(statuses, mayServe) {
+			return kv.Inspection{Empty: true, Used: true}
+		}
+		return in
+	}
+}
+
 // check returns the shards' accounts of themselves, unless the restore must be refused.
 func (r *Store) check(ctx context.Context, catalog archive.Catalog, at kv.Instant) (*kv.Topology, error) {
 	m := r.Client.Map()
 	if err := r.Client.RequireEmbedded(ctx, m); err != nil {
 		return nil, err
 	}
-	topology, err := r.Client.AwaitShards(ctx, m)
+	topology, err := kv.AwaitShards(ctx, m, r.inspector(ctx))
 	if err != nil {
 		return nil, err
 	}
 	if i := slices.IndexFunc(topology.Shards, func(in kv.Inspection) bool { return in.Used }); i >= 0 && !r.Replace {
 		return nil, fmt.Errorf("%s has been written to; to take it back to %v all the same, add --replace", topology.Name(i), at)
 	}
-	return topology, r.checkLoss(catalog, at, func(c *archive.Chain) bool { return isShipping(topology, c) })
+	if r.AcceptLoss {
+		return topology, nil
+	}
+	willClose := func(c *archive.Chain) bool { return isShipping(topology, c) }
+	return topology, cmp.Or(r.checkLoss(catalog, at, willClose), checkShipped(catalog, topology), r.checkLaterChains(ctx, catalog, at))
 }
 
 // stop stops the shards, and waits until the catalog has the last commits of those that are being backed up.

@@ -38,14 +38,18 @@ func (b *Batch) Stop() {
 }
 
 // InstantIn returns the instant of the commit that wrote the given rows.
-func InstantIn(rows iter.Seq2[[]byte, []byte]) kv.Instant {
-	var h head
+func InstantIn(rows iter.Seq2[[]byte, []byte]) kv.Instant { return headIn(rows).instant }
+
+// UsedIn returns kv.Inspection.Used as of the commit that wrote the given rows.
+func UsedIn(rows iter.Seq2[[]byte, []byte]) bool { return headIn(rows).used }
+
+func headIn(rows iter.Seq2[[]byte, []byte]) (h head) {
 	for key, value := range rows {
 		if string(key) == headKey && h.parse(value) == nil {
 			break
 		}
 	}
-	return h.instant
+	return h
 }
 
 // FloorIn returns the floor of versions that is among the rows of a commit, or 0.
