@@ -26,7 +26,7 @@ type archived struct {
 
 func (c *cluster) startBackup(target kv.BackupTarget) *archived {
 	c.t.Helper()
-	a := &archived{c, kv.BackupPlan{Given: 1, Target: target, Retention: time.Hour}, must.Have(archive.Open(target))(c.t)}
+	a := &archived{c, kv.BackupPlan{Given: kv.InstantOf(time.Now()), Target: target, Retention: time.Hour}, must.Have(archive.Open(target))(c.t)}
 	must.Pass(c.t, a.archive.Claim(c.t.Context(), c.dialer(pki.Admin, clientHost).Credential.Cluster()))
 	c.raiseFormat()
 	a.awaitShipped()

@@ -128,6 +128,25 @@ func TestAContinuousBackupIsRestoredOverAShardThatHasNoMajority(t *testing.T) {
 	wantValues(t, c.store(), "1", roundKeys()...)
 }
 
+func TestARestoredTableIsNotMixedWithOtherRecords(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.addShard(1, "")
+	kept := fill(t, c.store(), "kept", 5)
+	a := c.startBackup(c.backupDirectory())
+	past := must.Have(restore.Fetch(t.Context(), a.archive, a.catalog(), 0, c.dir))(t)
+	defer past.Close()
+	for range 2 {
+		must.Have(past.CopyTable(t.Context(), "kept", c.store(), "copy"))(t)
+	}
+	_, _, err := c.store().Swap(t.Context(), kv.Write{Key: kv.Key{Space: "other", Name: "later"}, Value: []byte("v")})
+	must.Pass(t, err)
+	_, err = past.CopyTable(t.Context(), "kept", c.store(), "other")
+	if err == nil || len(contents(t, c.store(), "other")) != 1 || len(contents(t, c.store(), "copy")) != len(kept) {
+		t.Errorf("a copy into a table that has another record gave %v", err)
+	}
+}
+
 func TestAContinuousBackupIsNotRestoredIntoPostgres(t *testing.T) {
 	t.Parallel()
 	primary, c, other := startPostgres(t), newCluster(t), newCluster(t)

@@ -30,6 +30,8 @@ const (
 	baseRetry = 10 * time.Second
 	// pruneRetry is the least time between two prunings, since each lists the whole log.
 	pruneRetry = 30 * time.Second
+	// abandonAfter bounds the wait for a shipper to end. Nothing cancels a call to a network mount whose server is down.
+	abandonAfter = 5 * time.Second
 )
 
 // backups is a server's part in the continuous backup.
@@ -99,18 +101,35 @@ func (s *shipper) run(ctx context.Context) {
 	s.backups.current.Store(s)
 	defer s.backups.current.Store(nil)
 
+	shipping, cancel := context.WithCancel(ctx)
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		s.ship(shipping, mustPrune)
+	}()
+	for sleep.For(ctx, shard.TickEvery) {
+		if now, _ := s.group.Status(); !now.Leading || now.Term != began.Term || *s.backups.plan.Load() != s.plan {
+			break
+		}
+	}
+	cancel()
+	select {
+	case <-ended:
+	case <-time.After(abandonAfter):
+		s.log.Warn("a call to the continuous backup's target hangs, and is left behind", "target", s.plan.Target.Location)
+	}
+}
+
+// ship ships the log and the bases until ctx ends.
+func (s *shipper) ship(ctx context.Context, mustPrune bool) {
 	var bases sync.WaitGroup
 	defer bases.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	startBases := sync.OnceFunc(func() { bases.Go(func() { s.runBases(ctx, mustPrune) }) })
-	for now := began; now.Leading && now.Term == began.Term && *s.backups.plan.Load() == s.plan; now, _ = s.group.Status() {
+	for ctx.Err() == nil {
 		next := time.Now().Add(shipEvery)
 		s.noteOutcome(ctx, &s.logFailed, s.shipLog(ctx))
 		startBases()
-		if !sleep.For(ctx, time.Until(next)) {
-			return
-		}
+		sleep.For(ctx, time.Until(next))
 	}
 }
 

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"maps"
 	"os"
 	"path/filepath"
@@ -118,5 +119,24 @@ func TestBadTargetsAreRefusedWithoutShowingTheirSecrets(t *testing.T) {
 	}
 	if err := newHistory(t, kv.BackupTarget{Location: t.TempDir()}).Claim(t.Context(), "theirs"); err == nil {
 		t.Error("two clusters claimed one target")
+	}
+}
+
+func TestVerifyingDoesNotTakePruningForDamage(t *testing.T) {
+	t.Parallel()
+	h, own := newHistory(t, kv.BackupTarget{Location: t.TempDir()}), chainOf(0, 1)
+	h.base(own, 1, "old")
+	h.base(own, 6, "new")
+	h.log(own, 1, 9, Serving)
+	listed := h.catalog()
+	must.Pass(t, h.Prune(t.Context(), h.catalog(), own, 80))
+	h.log(own, 2, 3, Serving) // Objects are deleted side by side, so this one may be the last to go.
+	must.Pass(t, h.Verify(t.Context(), listed[0]))
+	must.Pass(t, h.catalog().CheckGaps())
+
+	files := must.Have(h.list(t.Context(), own+filesFolder, ""))(t)
+	must.Pass(t, h.remove(t.Context(), files[0]))
+	if err := h.Verify(t.Context(), listed[0]); !errors.Is(err, ErrDamaged) {
+		t.Errorf("without a file that is needed, verifying gave %v", err)
 	}
 }

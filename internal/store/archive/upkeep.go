@@ -1,9 +1,12 @@
 package archive
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -58,14 +61,37 @@ func (a *Archive) Prune(ctx context.Context, catalog Catalog, own string, horizo
 	return deleting.Wait()
 }
 
-// Verify reads every base and segment of a chain, and checks each against its checksum.
+// Verify reads every base and segment of a chain, and checks each against its checksum. The shard may prune
+// the chain meanwhile, so an object counts as lost only if a later listing still has all that the last one had.
 func (a *Archive) Verify(ctx context.Context, c *Chain) error {
-	checked := map[string]bool{}
+	for checked := map[string]bool{}; ; {
+		failure := a.verifyListed(ctx, c, checked)
+		if !errors.Is(failure, fs.ErrNotExist) {
+			return failure
+		}
+		names, err := a.list(ctx, c.Name+"/", "")
+		slices.Sort(names)
+		pruned := func(name string) bool {
+			_, listed := slices.BinarySearch(names, name)
+			return !listed
+		}
+		_, unmounted := a.owner(ctx)
+		if err = cmp.Or(err, unmounted); err != nil || !slices.ContainsFunc(c.objects, pruned) {
+			return cmp.Or(err, failure)
+		}
+		c = &Chain{Name: c.Name}
+		c.add(names)
+	}
+}
+
+// verifyListed passes over the files whose hashes are in checked, and adds to those.
+func (a *Archive) verifyListed(ctx context.Context, c *Chain, checked map[string]bool) error {
 	for _, b := range c.Bases {
 		hashes, err := a.filesOf(ctx, c.Name, b)
 		for _, hash := range hashes {
 			if err == nil && !checked[hash] {
-				checked[hash], err = true, a.copyFile(ctx, io.Discard, c.Name, hash)
+				err = a.copyFile(ctx, io.Discard, c.Name, hash)
+				checked[hash] = err == nil
 			}
 		}
 		if err != nil {
@@ -75,12 +101,16 @@ func (a *Archive) Verify(ctx context.Context, c *Chain) error {
 	return a.ReadLog(ctx, c.Name, slices.Concat(c.Runs...), func([][]byte) error { return nil })
 }
 
-// CheckGaps fails if some chain lacks a part of its log.
+// CheckGaps fails if some chain lacks a part of its log. That before its oldest base does not count, since it may be half pruned.
 func (c Catalog) CheckGaps() error {
 	for _, chain := range c {
-		if len(chain.Runs) > 1 {
+		runs := chain.Runs
+		for len(runs) > 1 && len(chain.Bases) > 0 && runs[1][0].After <= chain.Bases[0].Index {
+			runs = runs[1:]
+		}
+		if len(runs) > 1 {
 			return fmt.Errorf("the log of shard %d has a gap from %v to %v; the target has lost an object, or was out of reach for too long",
-				chain.Shard+1, chain.Runs[0].last().Instant, chain.Runs[1][0].Instant)
+				chain.Shard+1, runs[0].last().Instant, runs[1][0].Instant)
 		}
 	}
 	return nil

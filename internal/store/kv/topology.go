@@ -192,7 +192,7 @@ func (t *Topology) Damaged() (shards []int) {
 }
 
 // AfterLoss tells an operator what can be done about records that a shard has lost.
-const AfterLoss = "go back to a backup with `placewell restore store`, which needs every shard's servers empty, " +
+const AfterLoss = "go back to a backup with `placewell restore store` (only a file needs the other shards emptied), " +
 	"or go on without those records with `placewell shard reset`"
 
 // Fault says what only an operator can mend, and how, or returns "".

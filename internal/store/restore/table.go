@@ -18,8 +18,11 @@ import (
 const tableWriters = 64
 
 // CopyTable writes a table's records into another table of a store, and returns how many there are.
-// It replaces none, and fails at a key that has another value there. So after an error it may be run again.
+// That table may have only records that this call would write, so after an error it may be run again.
 func (p *Past) CopyTable(ctx context.Context, table string, into kv.Store, as string) (int64, error) {
+	if err := p.checkSubset(ctx, table, into, as); err != nil {
+		return 0, err
+	}
 	var count atomic.Int64
 	err := p.each(ctx, func(ctx context.Context, _ int, c *shardCopy) error {
 		writing, ctx := errgroup.WithContext(ctx)
@@ -43,6 +46,18 @@ func (p *Past) CopyTable(ctx context.Context, table string, into kv.Store, as st
 	return count.Load(), err
 }
 
+// checkSubset fails if the table as has a record that table had not, since the two would be mixed.
+func (p *Past) checkSubset(ctx context.Context, table string, into kv.Store, as string) error {
+	return into.Scan(ctx, as, func(name string, there kv.Record) error {
+		key := kv.Key{Space: table, Name: name}
+		was, err := p.viewOf(key.Slot()).Outcome(key, p.viewOf)
+		if err == nil && (was.Revision == 0 || !bytes.Equal(was.Value, there.Value)) {
+			return taken(kv.Key{Space: as, Name: name})
+		}
+		return err
+	})
+}
+
 // viewOf returns a view of the copy that holds a slot. Fetch has made sure that there is one.
 func (p *Past) viewOf(slot int) (v *shard.View) {
 	for _, c := range p.copies {
@@ -56,7 +71,11 @@ func (p *Past) viewOf(slot int) (v *shard.View) {
 func insert(ctx context.Context, into kv.Store, key kv.Key, value []byte) error {
 	there, won, err := into.Swap(ctx, kv.Write{Key: key, Value: value})
 	if err == nil && !won && !bytes.Equal(there.Value, value) {
-		return fmt.Errorf("table %s already has another record under the key %.80q; choose a name that no table has", key.Space, key.Name)
+		return taken(key)
 	}
 	return err
+}
+
+func taken(key kv.Key) error {
+	return fmt.Errorf("table %s already has another record under the key %.80q; choose a name that no table has", key.Space, key.Name)
 }

@@ -127,10 +127,13 @@ func (b *Batch) LoadAdopted(page *kv.Page, today time.Time) error {
 	return b.loadPage(page, today).Err()
 }
 
-// Outcome returns a locked record as it will be once its transaction has ended, if none commits any more.
+// Outcome returns a record as it will be once any transaction that locks it has ended, if none commits any more.
 // ViewOf gives the shard that holds a slot at the same instant.
 func (v *View) Outcome(k kv.Key, viewOf func(slot int) *View) (kv.Record, error) {
 	s := v.stored(recordKey(k))
+	if s.intent == nil {
+		return v.record(s), v.err
+	}
 	txn := s.owner()
 	home, key := viewOf(txn.Slot), recordKey(txn.Key())
 	if d := home.decision(key, home.stored(key)); d.stage == committed && slices.Contains(d.keys, k) {
