@@ -14,6 +14,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/gateway/ledger"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/store/archive"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/restore"
@@ -213,7 +214,8 @@ func restoreTableCommand() *cobra.Command {
 			if records == 0 {
 				return cmp.Or(err, fmt.Errorf("table %s had no records as of %v", o.args[0], past.At))
 			}
-			return o.report(errors.Join(err, o.NoteTable(ctx, *as)), fmt.Sprintf("%s has the %d records of %s as of %v", *as, records, o.args[0], past.At))
+			err = errors.Join(err, o.NoteTable(ctx, admin.CopiedTable{Name: *as, From: o.args[0], Seal: past.Seal()}))
+			return o.report(err, fmt.Sprintf("%s has the %d records of %s as of %v", *as, records, o.args[0], past.At))
 		})
 	})
 }

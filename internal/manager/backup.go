@@ -147,16 +147,28 @@ func judgeBackup(plan kv.BackupPlan, topology *kv.Topology, now time.Time) *admi
 	return h
 }
 
-// noteCopiedTable serves admin.OpNoteTable. It makes the seals claim more of a table than the log does, so its records are read again.
-func (r *leaderState) noteCopiedTable(ctx context.Context, name string) (none struct{}, _ error) {
-	topology, err := r.stores.discover(ctx)
-	if err != nil {
-		return none, err
+// noteCopiedTable serves admin.OpNoteTable.
+func (r *leaderState) noteCopiedTable(ctx context.Context, table admin.CopiedTable) (none struct{}, _ error) {
+	r.deciding.Lock()
+	err := r.advance(r.state().Copied(table.Name, sealOf(kv.Inspection{Seal: table.Seal}).Histories[table.From]), nil)
+	r.deciding.Unlock()
+	// The new history is being copied to the seals meanwhile.
+	for again := err == nil; again; again = errors.Is(err, kv.ErrSealBroken) {
+		err = r.stores.dispute(ctx, table.Name)
 	}
-	return none, r.stores.reseal(ctx, slices.Clone(topology.Shards), func(old seal) seal {
+	return none, err
+}
+
+// dispute makes the seals claim more of a table than the log does, so its records are read again.
+func (s *stores) dispute(ctx context.Context, table string) error {
+	topology, err := s.discover(ctx)
+	if err != nil {
+		return err
+	}
+	return s.reseal(ctx, slices.Clone(topology.Shards), func(old seal) seal {
 		holds := schema.Holdings{}
 		maps.Copy(holds, old.Holds)
-		holds[name] = append(holds[name], []schema.Form{{}})
+		holds[table] = append(holds[table], []schema.Form{{}})
 		old.Holds, old.Survey = holds, 0
 		return old
 	})

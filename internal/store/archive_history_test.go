@@ -147,6 +147,26 @@ func TestARestoredTableIsNotMixedWithOtherRecords(t *testing.T) {
 	}
 }
 
+// The manual says to stop a removed shard's servers, and they may not have shipped their last second by then.
+func TestAContinuousBackupGoesOnPastARemovedShardThatWasStoppedAtOnce(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.addShard(1, "")
+	leaving := c.addShard(1, "")[0]
+	a, r := c.startBackup(c.backupDirectory()), &rounds{t: t, client: c.client(pki.Process)}
+	r.run(1)
+	leaving.stop()
+	leaving.start() // It has no plan now, so it ships no more.
+	next := must.Have(c.shards.Remove(1))(t)
+	must.Pass(t, c.manager.Install(t.Context(), next))
+	c.shards = next.Settled()
+	must.Pass(t, c.manager.Install(t.Context(), c.shards))
+	r.run(1)
+	a.awaitShipped()
+	a.awaitShipped()
+	wantValues(t, a.tablesAt(0, "rounds"), "2", roundKeys()...)
+}
+
 func TestAContinuousBackupIsNotRestoredIntoPostgres(t *testing.T) {
 	t.Parallel()
 	primary, c, other := startPostgres(t), newCluster(t), newCluster(t)

@@ -48,6 +48,8 @@ type shipper struct {
 	group   *replica.Group
 	plan    kv.BackupPlan
 	archive *archive.Archive
+	// removals marks the shards whose removal it has noted in the archive.
+	removals [kv.MaxShards]bool
 
 	mu                                 sync.Mutex
 	progress                           kv.BackupProgress
@@ -174,11 +176,29 @@ func (s *shipper) shipLog(ctx context.Context) error {
 		return err
 	}
 	var end archive.Segment
-	err := s.viewAnyShard(ctx, nil, func(v *shard.View) { end = archive.Segment{Instant: v.Instant(), State: stateOf(v.Inspect())} })
+	var shards *kv.Map
+	err := s.viewAnyShard(ctx, nil, func(v *shard.View) {
+		end, shards = archive.Segment{Instant: v.Instant(), State: stateOf(v.Inspect())}, v.Settings().Map
+	})
+	if err == nil {
+		err = s.noteRemovals(ctx, shards, end.Instant)
+	}
 	for more := true; more && err == nil; {
 		more, err = s.shipSegment(ctx, end)
 	}
 	return err
+}
+
+func (s *shipper) noteRemovals(ctx context.Context, m *kv.Map, now kv.Instant) error {
+	for i := range m.Shards {
+		if m.Removed(i) && !s.removals[i] {
+			if err := s.archive.NoteRemoval(ctx, m, i, now); err != nil {
+				return err
+			}
+			s.removals[i] = true
+		}
+	}
+	return nil
 }
 
 func stateOf(in kv.Inspection) archive.State {

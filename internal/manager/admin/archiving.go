@@ -12,8 +12,14 @@ const (
 	// OpPlanBackup starts, changes or stops the store's continuous backup.
 	OpPlanBackup = rpc.Op[kv.BackupPlan, struct{}](130)
 	// OpNoteTable says that records were put into a table from a backup, so that the managers read which schemas it has.
-	OpNoteTable = rpc.Op[string, struct{}](131)
+	OpNoteTable = rpc.Op[CopiedTable, struct{}](131)
 )
+
+// A CopiedTable has the records that the table From had in a backup. Seal is that backup's, and says which fields they may hold.
+type CopiedTable struct {
+	Name, From string
+	Seal       []byte
+}
 
 // BackupHealth describes the store's continuous backup.
 type BackupHealth struct {
@@ -48,8 +54,8 @@ func (c *Client) PlanBackup(ctx context.Context, plan kv.BackupPlan) error {
 }
 
 // NoteTable has the managers read which schemas a table's records have.
-func (c *Client) NoteTable(ctx context.Context, name string) error {
-	_, err := call(ctx, c, OpNoteTable, name)
+func (c *Client) NoteTable(ctx context.Context, table CopiedTable) error {
+	_, err := call(ctx, c, OpNoteTable, table)
 	return err
 }
 

@@ -28,6 +28,12 @@ func (s *State) Recalled(wall time.Time, copies ...Histories) *State {
 	return next
 }
 
+// Copied returns the state in which a table has been given records that had the given history. They do not expire with their source.
+func (s *State) Copied(table string, source schema.History) *State {
+	source.KeepFor = 0
+	return s.edit(0, func(s *State, _ *Rollout) { s.Data.Recall(Histories{table: source}) })
+}
+
 // Surveyed returns the state that knows what a survey of some tables found. The
 // survey began in the state before. A green that cannot read it all is dropped.
 func (s *State) Surveyed(found schema.Holdings, before *State, wall time.Time) *State {

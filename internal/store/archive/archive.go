@@ -8,6 +8,8 @@
 //	CHAIN/bases/INDEX-INSTANT              a base: the names and hashes of all its files at one moment
 //	CHAIN/log/AFTER-LAST-INSTANT-STATE     a segment: the commands in some entries of the log
 //
+// The other shards note a shard's removal, each as a chain that has only one empty segment.
+//
 // The names say which instants can be restored, so that takes only a listing. Two leaders of a shard may write
 // at once, for a moment. Both write committed entries, so their segments may overlap but never disagree.
 package archive

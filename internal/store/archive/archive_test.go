@@ -140,3 +140,17 @@ func TestVerifyingDoesNotTakePruningForDamage(t *testing.T) {
 		t.Errorf("without a file that is needed, verifying gave %v", err)
 	}
 }
+
+func TestTheChainOfARemovedShardIsPrunedWithTheNoteOfItsRemoval(t *testing.T) {
+	t.Parallel()
+	h, own, removed := newHistory(t, kv.BackupTarget{Location: t.TempDir()}), chainOf(0, 1), chainOf(1, 2)
+	h.base(removed, 1)
+	h.log(removed, 1, 2, Serving)
+	must.Pass(t, h.NoteRemoval(t.Context(), new(kv.Map), 1, 30))
+	h.base(own, 6)
+	h.log(own, 6, 9, Serving)
+	must.Pass(t, h.Prune(t.Context(), h.catalog(), own, 80))
+	if left := h.catalog(); len(left) != 1 || left.Latest() != 90 {
+		t.Errorf("%d chains are left, and the latest instant is %d", len(left), left.Latest())
+	}
+}

@@ -186,6 +186,13 @@ func (c Catalog) Windows() (windows []Window) {
 	return windows
 }
 
+// removedBy reports whether the shard of a chain had left the store by an instant.
+func (c Catalog) removedBy(chain *Chain, at kv.Instant) bool {
+	return slices.ContainsFunc(c, func(other *Chain) bool {
+		return other.Store == chain.Store && other.Shard == chain.Shard && other.End().State == Vacant && other.End().Instant <= at
+	})
+}
+
 // Latest returns the last instant as of which every shard that there was then can be given, or 0.
 func (c Catalog) Latest() kv.Instant {
 	var candidates []kv.Instant
@@ -201,10 +208,7 @@ func (c Catalog) Latest() kv.Instant {
 			store = s.Store
 		}
 		lacks := func(w Window) bool {
-			removed := func(c *Chain) bool {
-				return c.Store == store && c.Shard == w.Shard && c.End().State == Vacant && c.End().Instant <= at
-			}
-			return w.Store == store && w.From <= at && given[w.Shard].Chain == nil && !slices.ContainsFunc(c, removed)
+			return w.Store == store && w.From <= at && given[w.Shard].Chain == nil && !c.removedBy(w.Chain, at)
 		}
 		if !slices.ContainsFunc(windows, lacks) {
 			return at

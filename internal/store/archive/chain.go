@@ -85,6 +85,12 @@ func (a *Archive) PutSegment(ctx context.Context, chain string, s Segment, comma
 	return a.putPacked(ctx, s.name(chain), content)
 }
 
+// NoteRemoval records that a shard had left the store by an instant, as a chain of one segment with no entries.
+// The shard's own chain may never say so, since its servers may be stopped at once.
+func (a *Archive) NoteRemoval(ctx context.Context, m *kv.Map, shard int, by kv.Instant) error {
+	return a.PutSegment(ctx, ChainName(kv.Settings{Map: m, Index: shard}, 0, uint64(by)), Segment{Instant: by, State: Vacant}, nil)
+}
+
 // ReadLog visits the commands of each segment, in order.
 func (a *Archive) ReadLog(ctx context.Context, chain string, log []Segment, visit func(commands [][]byte) error) error {
 	for part := range slices.Chunk(log, transfers) {

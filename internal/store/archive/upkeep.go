@@ -48,7 +48,7 @@ func (a *Archive) Prune(ctx context.Context, catalog Catalog, own string, horizo
 	deleting.SetLimit(transfers)
 	for _, c := range catalog {
 		// Another shard of this store may only be unable to reach the target, and then its chain is all that it has.
-		replaced := c.Store < chain.Store || c.Store == chain.Store && c.Shard == chain.Shard || c.End().State == Vacant
+		replaced := c.Store < chain.Store || c.Store == chain.Store && c.Shard == chain.Shard || catalog.removedBy(c, horizon)
 		if c != chain && (!replaced || c.End().Instant >= min(horizon, kept[0].Instant)) {
 			continue
 		}

@@ -80,6 +80,16 @@ func Fetch(ctx context.Context, from *archive.Archive, catalog archive.Catalog, 
 	return p, nil
 }
 
+// Seal returns the fullest of the seals that the shards had.
+func (p *Past) Seal() (seal []byte) {
+	for _, c := range p.copies {
+		if len(c.was.Seal) > len(seal) {
+			seal = c.was.Seal
+		}
+	}
+	return seal
+}
+
 // Close deletes the files.
 func (p *Past) Close() (err error) {
 	for _, c := range p.copies {

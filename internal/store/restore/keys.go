@@ -65,7 +65,7 @@ func checkShipped(catalog archive.Catalog, topology *kv.Topology) error {
 // checkLaterChains fails unless each chain that began after at did so before any client had written to its shard.
 func (r *Store) checkLaterChains(ctx context.Context, catalog archive.Catalog, at kv.Instant) error {
 	for _, c := range catalog {
-		if len(c.Runs) == 0 || c.Runs[0][0].Instant <= at || len(c.Bases) > 0 && c.Bases[0].Instant <= at {
+		if c.End().Last == 0 || c.Runs[0][0].Instant <= at || len(c.Bases) > 0 && c.Bases[0].Instant <= at {
 			continue
 		}
 		err := r.From.ReadLog(ctx, c.Name, c.Runs[0][:1], func(commands [][]byte) error {

@@ -72,8 +72,7 @@ func (r *Store) Run(ctx context.Context) (err error) {
 		return err
 	}
 	mark := kv.RestoreMark{Attempt: rand.Uint64() | 1, Stage: kv.Loading}
-	seal, err := past.rearrange(ctx, topology, mark)
-	if err != nil {
+	if err := past.rearrange(ctx, topology, mark); err != nil {
 		return err
 	}
 	// Most of the later keys are read while the store still serves.
@@ -90,7 +89,7 @@ func (r *Store) Run(ctx context.Context) (err error) {
 	if err := past.each(ctx, func(ctx context.Context, i int, c *shardCopy) error { return r.install(ctx, topology.Map, i, c) }); err != nil {
 		return err
 	}
-	if err := r.BeginGeneration(ctx, seal); err != nil {
+	if err := r.BeginGeneration(ctx, past.Seal()); err != nil {
 		return err
 	}
 	return r.Client.FinishRestore(ctx, topology.Map, mark)
@@ -192,9 +191,9 @@ func (r *Store) vacate(ctx context.Context, group replica.Operator) error {
 	}
 }
 
-// rearrange makes the copies the held shards of the present map, and returns the seal of one. Only the
+// rearrange makes the copies the held shards of the present map. Only the
 // records of slots that have another shard now are read. The others stay in their files.
-func (p *Past) rearrange(ctx context.Context, topology *kv.Topology, mark kv.RestoreMark) (seal []byte, err error) {
+func (p *Past) rearrange(ctx context.Context, topology *kv.Topology, mark kv.RestoreMark) (err error) {
 	m, floor := topology.Map, topology.Floor()
 	var seals [][]byte
 	for _, c := range p.copies {
@@ -209,7 +208,7 @@ func (p *Past) rearrange(ctx context.Context, topology *kv.Topology, mark kv.Res
 		if p.copies[i] == nil {
 			p.copies[i] = new(shardCopy)
 			if p.copies[i].Offline, err = embedded.OpenOffline(p.dirOf(i), func(string) error { return nil }); err != nil {
-				return nil, err
+				return err
 			}
 		}
 		c := p.copies[i]
@@ -218,7 +217,7 @@ func (p *Past) rearrange(ctx context.Context, topology *kv.Topology, mark kv.Res
 			return nil
 		}
 		if err := cmp.Or(c.change(adopt), c.keepOnly(c.holds)); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	err = p.each(ctx, func(ctx context.Context, i int, c *shardCopy) error {
@@ -229,7 +228,7 @@ func (p *Past) rearrange(ctx context.Context, topology *kv.Topology, mark kv.Res
 	for _, i := range m.Present() {
 		err = cmp.Or(err, p.copies[i].keepOnly(m.Spans(i)))
 	}
-	return slices.MaxFunc(seals, func(a, b []byte) int { return cmp.Compare(len(a), len(b)) }), err
+	return err
 }
 
 // load gives each record of a page to the copy of the shard that owns it in m.
