@@ -22,6 +22,7 @@ After each restore it compared the space, the credit and the count of bookings, 
 | Every disk of the managers, the store and the node lost | The manual's steps brought back all but the last 0.35 s, and needed `--accept-data-loss`. |
 | One shard lost while another was being removed | The sums agreed, and the last 0.7 s were lost. |
 | 40 runs of `backup verify` with a retention of a minute, while servers were killed | All passed, as did a restore to 55 s before. |
+| SeaweedFS paused for 8 s | No request failed. The secret key was in no log, status, audit entry, disk or backup of the managers. |
 | `backup store FILE` under load | The sums agreed after its restore. |
 | Each role on `backup stop`, `shard hot`, `export`, `audit` and `drain --zone` | As in the manual. |
 | `backup managers --from` with no majority | It worked, and the audit log delayed its end by 3 s. |
