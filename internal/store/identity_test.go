@@ -94,7 +94,7 @@ func TestAServerDoesNoWorkThatNamesAnotherShard(t *testing.T) {
 	servers := c.addShard(3, "")
 	aboutTheServer := []uint16{
 		uint16(kv.OpAwait), uint16(kv.OpDescribe), uint16(kv.OpFound), uint16(kv.OpSubscribe), uint16(kv.OpInspect),
-		uint16(kv.OpUsage), uint16(kv.OpHandOver), uint16(kv.OpCheckLoss), uint16(kv.OpHeat),
+		uint16(kv.OpUsage), uint16(kv.OpHandOver), uint16(kv.OpCheckLoss), uint16(kv.OpHeat), uint16(kv.OpAvoid),
 	}
 	write := kv.Request{Ticket: kv.Ticket{Client: 1}, Write: kv.Write{Key: kv.Key{Space: "s"}, Always: true, Value: []byte("stray")}}
 	listing := kv.Listing{From: write.Key}
