@@ -49,9 +49,13 @@ const (
 	divisionByZero = "22012"
 )
 
-// lockSchema begins a transaction that creates tables. Its lock is against other servers doing the same.
-const lockSchema = configure + `;
+// lockSchema is against other connections that change the schema.
+const lockSchema = `;
 SELECT pg_advisory_xact_lock(hashtext('placewell_shard'), 0);`
+
+// awaitSchema begins a transaction that creates tables. Another that does so syncs several
+// files, which may take far longer than a batch would wait.
+const awaitSchema = configure + `; SET LOCAL lock_timeout = '30s'` + lockSchema
 
 // createOwner is formatted with a cluster. It puts its table beside the shard's, which
 // need not be in the first schema of the search path.
@@ -163,9 +167,9 @@ func (e *Engine) prepare(ctx context.Context, conn *pgx.Conn) error {
 	}
 	switch own := fmt.Sprintf(createOwner, strings.ReplaceAll(e.cluster, "'", "''")); {
 	case exists && !owned:
-		_, err = conn.Exec(ctx, lockSchema+own)
+		_, err = conn.Exec(ctx, awaitSchema+own)
 	case !exists && e.id.Load() == nil:
-		_, err = conn.Exec(ctx, lockSchema+createShard+own)
+		_, err = conn.Exec(ctx, awaitSchema+createShard+own)
 	}
 	return err
 }

@@ -19,7 +19,7 @@ const (
 
 	hasTripwire = `EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'placewell_rows'::regclass AND tgname = 'placewell_tripwire')`
 	// createTripwire gives up soon if the table is locked, as by a vacuum, since writes queue behind it.
-	createTripwire = lockSchema + `
+	createTripwire = configure + lockSchema + `
 SELECT set_config('lock_timeout', '100ms', true), set_config('search_path', relnamespace::regnamespace::text, true)
 	FROM pg_class WHERE oid = 'placewell_rows'::regclass;
 DO $do$ BEGIN IF NOT ` + hasTripwire + ` THEN
