@@ -2,6 +2,7 @@ package kv
 
 import (
 	"context"
+	"time"
 
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -26,6 +27,8 @@ type Transfer struct {
 	Rows     []byte
 	// Time is the giver's, in milliseconds, when it read the rows.
 	Time uint64
+	// Calendar is the giver's date for expiry. A new shard starts from it, since its wall clock may be wrong.
+	Calendar time.Duration
 	// Released is the giver's time when it stopped serving the slots, or 0.
 	Released uint64
 	// Grant says that no page follows. The taker must not fall below the giver's Revision and Floor.

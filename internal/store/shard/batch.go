@@ -135,7 +135,7 @@ func (b *Batch) write(r *kv.Request, s *session) kv.Answer {
 	case b.full && !r.Delete:
 		return kv.Answer{Status: kv.Full}
 	}
-	b.head.used = true
+	b.noteUse(key)
 	if r.Delete {
 		b.cancel(old.alarm)
 		b.set(key, nil)

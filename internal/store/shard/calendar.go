@@ -19,8 +19,8 @@ const (
 type calendar struct {
 	// date is since 1970. It is 0 until the shard has a record.
 	date time.Duration
-	// behind is how long the wall clock has been ahead.
-	behind time.Duration
+	// behind is how long the wall clock has been ahead, and lead the least by which it has been. Only that much is believed.
+	behind, lead time.Duration
 }
 
 // SetWallClock gives the batch the time of day, or 0 if that is not known.
@@ -35,11 +35,20 @@ func (b *Batch) SetWallClock(wall kv.Instant) {
 		return
 	}
 	c.date += b.elapsed
-	ahead, gain := b.wall-c.date, b.elapsed/calendarGain
-	if ahead > gain && c.behind < believedAfter {
-		c.date, c.behind = c.date+gain, c.behind+b.elapsed
+	if wall != 0 {
+		c.follow(b.wall, b.elapsed)
+	}
+}
+
+func (c *calendar) follow(wall, elapsed time.Duration) {
+	lead, gain := max(wall-c.date, 0), elapsed/calendarGain
+	if c.behind > 0 {
+		lead = min(lead, c.lead)
+	}
+	if lead > gain && c.behind < believedAfter {
+		*c = calendar{date: c.date + gain, behind: c.behind + elapsed, lead: lead - gain}
 	} else {
-		c.date, c.behind = max(c.date, b.wall), 0
+		*c = calendar{date: c.date + lead}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
@@ -37,7 +38,7 @@ func (d *dated) write(name string) {
 func (d *dated) daysKept(name string) (days int) {
 	for ; days < 30 && d.rows[recordKey(kv.Key{Space: "s", Name: name})] != nil; days++ {
 		d.reading.Time += day
-		chore := kv.Chore{KeepFor: 5 * day, Now: d.wall(), Page: kv.Page{Next: kv.Listing{From: kv.Key{Space: "s"}}}}
+		chore := kv.Chore{KeepFor: 5 * day, Now: d.wall(), Page: kv.Page{Next: kv.Listing{From: kv.Key{Space: "s"}, Slot: kv.Slot(name)}}}
 		d.run(func(b *Batch) {
 			b.SetWallClock(d.wall())
 			page, _ := b.Expiring(&chore)
@@ -82,5 +83,65 @@ func TestExpiryDatesAnOldRecordAndSparesALockedOne(t *testing.T) {
 	d.rows[recordKey(kv.Key{Space: "s", Name: "locked"})] = (&stored{revision: 2, parts: parts{date: 1, intent: []byte{1}}}).encode()
 	if undated, locked := d.daysKept("undated"), d.daysKept("locked"); undated != 6 || locked != 30 {
 		t.Errorf("they were kept for %d and %d days", undated, locked)
+	}
+}
+
+func TestTheDaysAfterAnOutageDoNotVouchForAWrongClock(t *testing.T) {
+	t.Parallel()
+	d := newDated(t)
+	d.write("first")
+	d.wrongBy = 3 * time.Hour // The shard did not see this time pass.
+	d.write("second")
+	d.reading.Time += 6 * day
+	d.write("k")
+	d.wrongBy = 365 * day
+	if days := d.daysKept("k"); days < 5 {
+		t.Errorf("it was kept for %d days", days)
+	}
+}
+
+func TestANewShardTakesItsCalendarFromItsGiver(t *testing.T) {
+	t.Parallel()
+	giver := newDated(t)
+	giver.write("first")
+	two := must.Get(oneShard.Settled().Add([]string{"taker:1"}))
+	name := "k"
+	for two.Owner(kv.Slot(name)) != 1 {
+		name += "k"
+	}
+	giver.write(name)
+	taker := &dated{table: newTable(t, two), wrongBy: 365 * day}
+	taker.reading.Exact = true
+	taker.configure(kv.Settings{Format: kv.RowFormat})
+	giver.configure(kv.Settings{Map: two})
+	m := &mover{from: giver.table, shards: []*table{giver.table, taker.table}}
+	m.advance()
+	m.advance()
+	page, _ := NewView(giver, nil).Transfer([]byte(recordTag), false)
+	for _, transfer := range []kv.Transfer{m.sent[0], page} {
+		taker.run(func(b *Batch) {
+			b.SetWallClock(taker.wall())
+			must.Have(b.Take(transfer))(t)
+		})
+	}
+	for NewView(giver, nil).Giving() {
+		m.finishOne()
+	}
+	if days := taker.daysKept(name); days != 5 {
+		t.Errorf("with every clock set forward, it was kept for %d days", days)
+	}
+}
+
+func TestANewLeaderDoesNotStartTheSevenDaysAgain(t *testing.T) {
+	t.Parallel()
+	d := newDated(t)
+	d.write("first")
+	d.wrongBy = 100 * day
+	d.write("k")
+	d.reading.Time += 6 * day
+	d.write("second")
+	d.run(func(b *Batch) { b.SetWallClock(0) }) // It has yet to ask the other servers for the time.
+	if days := d.daysKept("k"); days != 2 {
+		t.Errorf("it was kept for %d more days", days)
 	}
 }

@@ -35,6 +35,14 @@ func (b *Batch) Reseal(change kv.Reseal) bool {
 	return bytes.Equal(b.row(sealKey), change.To)
 }
 
+// The rows of kv.WalkSpace have walksFrom <= key < walksTo.
+var walksFrom, walksTo = position(kv.WalkSpace, 0, ""), position(kv.WalkSpace, kv.Slots, "")
+
+// noteUse records a write that a restore must not erase. The managers walk through an empty store too, so a walk's place is none.
+func (b *Batch) noteUse(key string) {
+	b.head.used = b.head.used || key < walksFrom || key >= walksTo
+}
+
 // Hold begins a restore. Until Claim the shard owns no slot, so no client sees a
 // part of the backup, or writes before the rest of it.
 func (b *Batch) Hold(want kv.Settings) (kv.Status, error) {

@@ -131,6 +131,9 @@ func (h *head) append(buf []byte) []byte {
 	if h.instant != 0 {
 		buf = field.AppendUints(buf, uint64(h.instant), uint64(h.calendar.date), uint64(h.calendar.behind))
 	}
+	if h.calendar.lead != 0 {
+		buf = field.AppendUints(buf, uint64(h.calendar.lead))
+	}
 	return buf
 }
 
@@ -151,7 +154,10 @@ func (h *head) parse(b []byte) error {
 	h.nextAlarm = string(in.Bytes())
 	if in.More() {
 		h.instant = kv.Instant(in.Uint())
-		h.calendar = calendar{time.Duration(in.Uint()), time.Duration(in.Uint())}
+		h.calendar = calendar{date: time.Duration(in.Uint()), behind: time.Duration(in.Uint())}
+	}
+	if in.More() {
+		h.calendar.lead = time.Duration(in.Uint())
 	}
 	return in.End()
 }

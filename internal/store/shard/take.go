@@ -95,7 +95,7 @@ func (b *Batch) Take(page kv.Transfer) (kv.Progress, error) {
 	if expiring && page.Time < in.aged(ceil(b.head.now)) {
 		in.read, in.arrived = page.Time, ceil(b.head.now)
 	}
-	b.today() // It starts the calendar of a new shard.
+	b.head.calendar.date = cmp.Or(b.head.calendar.date, page.Calendar)
 	in.cursor = page.To
 	b.saveIncoming(page.Move.Giver, in)
 	progress = kv.Progress{Cursor: in.cursor, Taken: true, Aged: in.aged(b.now())}
@@ -123,7 +123,7 @@ func (b *Batch) takeRows(rows []byte, awaited spans, replaces bool) (expiring bo
 		if replaces {
 			old = b.stored(key)
 		}
-		b.head.used = true
+		b.noteUse(key)
 		if row.expires() {
 			expiring = true
 			b.putWith(key, old, kv.Record{Revision: row.revision, Value: row.value, Age: duration(row.written)}, row.expiry, row.parts)

@@ -19,9 +19,7 @@ import (
 const (
 	// walkersPerShard keeps a shard busy while pages are on their way, or being converted.
 	walkersPerShard = 3
-	// placeSpace has a record for each walk under way, which lists the slots that it has finished.
-	placeSpace = "/walks"
-	saveEvery  = 5 * time.Second
+	saveEvery       = 5 * time.Second
 	// A place is given up once no walk has saved it for placeLife.
 	placeLife = 3 * 24 * time.Hour
 )
@@ -59,7 +57,7 @@ type Task struct {
 // Resume is All without the slots that an earlier call has finished. A new generation of the store voids the
 // place, since records may then have gone back. So does the walk's end.
 func Resume(ctx context.Context, store kv.Store, task Task, step Step) error {
-	place := kv.Write{Key: kv.Key{Space: placeSpace, Name: task.Name + " " + task.Space}, Always: true, Version: task.Version}
+	place := kv.Write{Key: kv.Key{Space: kv.WalkSpace, Name: task.Name + " " + task.Space}, Always: true, Version: task.Version}
 	earlier, err := store.Get(ctx, place.Key)
 	if err != nil {
 		return err
