@@ -83,7 +83,9 @@ func (r *leaderState) logGeneration(floor uint64, asked admin.Generation) (uint6
 	r.deciding.Lock()
 	defer r.deciding.Unlock()
 	next := r.state().Restart(floor, string(asked.Cause), time.Now())
-	next = next.Recalled(time.Now(), sealOf(kv.Inspection{Seal: asked.Seal}).Histories)
+	if asked.Cause == admin.Restored {
+		next = next.Recalled(time.Now(), historiesOfBackup(sealOf(kv.Inspection{Seal: asked.Seal}), next.Data.Histories))
+	}
 	if err := r.advance(next, nil); err != nil {
 		return 0, err
 	}

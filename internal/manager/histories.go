@@ -3,9 +3,11 @@ package manager
 import (
 	"context"
 	"errors"
+	"maps"
 	"reflect"
 	"time"
 
+	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/manager/rollout"
 	"github.com/placewell/placewell/internal/store/kv"
@@ -27,6 +29,19 @@ func recalled(topology *kv.Topology, state *rollout.State) *rollout.State {
 		copies = append(copies, sealOf(in).Histories)
 	}
 	return state.Recalled(time.Now(), copies...)
+}
+
+// historiesOfBackup returns those in a backup's seal. It may have records of a table and no history of
+// it, as one of an earlier release does. Nobody has consented to their expiry, so they count as kept for ever.
+func historiesOfBackup(backup seal, ours rollout.Histories) rollout.Histories {
+	histories := rollout.Histories{}
+	for table, h := range ours {
+		if _, held := backup.Holds[table]; h.KeepFor > 0 && (held || !backup.Known) {
+			histories[table] = schema.History{}
+		}
+	}
+	maps.Copy(histories, backup.Histories)
+	return histories
 }
 
 // syncHistories brings the log up to the seals after a restore, and then the seals up to the log.

@@ -34,7 +34,7 @@ func (c *Catalog) checkExpiries(tables []Table, consent Consent) error {
 		}
 	}
 	return eachTable(tables, func(t Table) error {
-		if consent.Rollback || c.expiry(t, consent) == t.KeepFor {
+		if consent.Rollback || c.expiry(t, consent) == t.KeepFor || c.declaresAlike(t) {
 			return nil
 		}
 		before := "ever"
@@ -44,6 +44,18 @@ func (c *Catalog) checkExpiries(tables []Table, consent Consent) error {
 		return fmt.Errorf("%w: the build keeps them for %v after their last write, and they are now kept for %s; to delete the older ones, pass --expire %s",
 			ErrExpires, t.KeepFor, before, t.Name)
 	})
+}
+
+// declaresAlike reports whether the serving version asks for the same expiry as t. If a rollback or a restore has left a
+// longer one in force, that stays, so a fix or a new setting does not have to wait for consent to delete records.
+func (c *Catalog) declaresAlike(t Table) bool {
+	for _, r := range slices.Backward(c.Releases) {
+		if r.Phase != Admitted {
+			serving, _ := r.table(t.Name)
+			return serving.KeepFor == t.KeepFor
+		}
+	}
+	return false
 }
 
 func (c *Catalog) noteExpiries(r Release) {
