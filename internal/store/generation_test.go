@@ -177,8 +177,10 @@ func TestOnlyAPostgresShardThatHasGoneBackStops(t *testing.T) {
 			database, c := startPostgres(t), newCluster(t)
 			only := c.addShard(1, database.URL(database.Address))[0]
 			c.addShard(1, "")
-			must.Pass(t, c.manager.Configure(t.Context(), kv.Settings{Format: kv.RowFormat}))
-			must.Pass(t, database.Await("SELECT EXISTS (SELECT FROM pg_trigger WHERE tgname = 'placewell_tripwire')"))
+			must.Eventually(t, "a commit has created the trigger", func() (exists bool) {
+				must.Pass(t, c.manager.Configure(t.Context(), kv.Settings{Format: kv.RowFormat}))
+				return database.Scan("SELECT EXISTS (SELECT FROM pg_trigger WHERE tgname = 'placewell_tripwire')", &exists) == nil && exists
+			})
 			must.Pass(t, database.Exec("CREATE TABLE older AS SELECT * FROM placewell_rows WHERE key = 'h'"))
 			before := c.useKeys("before")
 			must.Pass(t, database.Exec("CREATE TABLE dump AS TABLE placewell_rows"))
