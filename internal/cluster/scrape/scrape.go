@@ -19,6 +19,8 @@ const (
 	opPage  = rpc.Op[struct{}, []byte](1)
 	// MaxPage is the most bytes of metrics that one process may give.
 	MaxPage = 4 << 20
+	// maxRuns is the most calls of the handler at a time, so that one which hangs does not pile up with each scrape.
+	maxRuns = 4
 )
 
 // Handler holds what the program gave to placewell.ServeMetrics.
@@ -27,23 +29,35 @@ var Handler atomic.Pointer[http.Handler]
 // Serve offers the Handler's page to nodes.
 func Serve(server *rpc.Server) {
 	mux := rpc.NewMux()
-	opPage.Handle(mux, render)
+	opPage.Handle(mux, newRenderer().render)
 	server.Handle(service, []pki.Role{pki.Node}, mux.Accept)
 }
 
-func render(ctx context.Context, _ struct{}) (text []byte, err error) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("the handler of metrics panicked: %v", cause)
-		}
-	}()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "/metrics", http.NoBody)
-	if err != nil {
-		return nil, err
+// A renderer holds a token for each call of the handler that has yet to return.
+type renderer chan struct{}
+
+func newRenderer() renderer { return make(renderer, maxRuns) }
+
+// render returns when ctx ends, even if the handler does not, since a process that
+// stops waits for its calls before it closes its modules.
+func (r renderer) render(ctx context.Context, _ struct{}) ([]byte, error) {
+	select {
+	case r <- struct{}{}:
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
-	p := page{header: http.Header{}}
-	(*Handler.Load()).ServeHTTP(&p, request)
-	return p.text, cmp.Or(p.err, ctx.Err()) // A handler that ran out of time may have written half a page.
+	p, written := &page{header: http.Header{}}, make(chan struct{})
+	go func() {
+		defer close(written)
+		defer func() { <-r }()
+		p.fill(ctx)
+	}()
+	select {
+	case <-written:
+		return p.text, cmp.Or(p.err, ctx.Err()) // A handler that ran out of time may have written half a page.
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 // page is the http.ResponseWriter of one scrape.
@@ -51,6 +65,21 @@ type page struct {
 	header http.Header
 	text   []byte
 	err    error
+}
+
+// fill has the handler write the page.
+func (p *page) fill(ctx context.Context) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			p.err = fmt.Errorf("the handler of metrics panicked: %v", cause)
+		}
+	}()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "/metrics", http.NoBody)
+	if err != nil {
+		p.err = err
+		return
+	}
+	(*Handler.Load()).ServeHTTP(p, request)
 }
 
 func (p *page) Header() http.Header { return p.header }
