@@ -250,7 +250,8 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 		case batch.Settings().Map == nil:
 			j.end(errEmpty) // A verdict would leave rows in a table that an operator may be about to load.
 		default:
-			if j.answerIn(batch); j.answer.Status == kv.Blocked {
+			s.lockWaits.answer(j, batch)
+			if j.answer.Status == kv.Blocked && !j.request.NeedsVerdict() {
 				batch.Transacted = true
 				s.lockWaits.add(work, j)
 			} else if j.answer.Guessed() {

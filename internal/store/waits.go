@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sort"
 	"sync"
@@ -32,6 +33,9 @@ type lockWaits struct {
 	// unblock is kv.Unblock.
 	unblock func(ctx context.Context, key kv.Key, waiters []kv.Txn) (aborted []kv.Txn)
 
+	// reserved has the times until which no transaction may lock a key. Only the loop of batches uses it.
+	reserved map[kv.Key]time.Time
+
 	count    atomic.Int64
 	watchers sync.WaitGroup
 
@@ -39,24 +43,43 @@ type lockWaits struct {
 	queues map[kv.Key][]*job // Each has a watcher, even while it is empty.
 }
 
-// answerIn has a batch of writes answer j.
-func (j *job) answerIn(b *shard.Batch) {
-	if j.reads {
-		j.answer = b.Get(&j.request)
-	} else {
-		j.answer = b.Swap(&j.request)
+// answer has a batch of writes answer j.
+func (w *lockWaits) answer(j *job, b *shard.Batch) {
+	r := &j.request
+	until, reserved := w.reserved[r.Key]
+	reserved = reserved && time.Now().Before(until)
+	switch {
+	case j.reads:
+		j.answer = b.Get(r)
+	case reserved && r.Try == 0 && r.Step != nil && (r.Step.Kind == kv.StepLock || r.Step.Kind == kv.StepSwap):
+		j.answer = kv.Answer{Status: kv.Blocked}
+	default:
+		j.answer = b.Swap(r)
 	}
-	if !j.blockedAt.IsZero() && j.answer.Status != kv.Blocked {
-		b.Transacted, b.Freed = true, append(b.Freed, j.request.Key)
+	wakesOthers := !j.blockedAt.IsZero() && j.answer.Status != kv.Blocked
+	switch {
+	case r.Queue && reserved && j.answer.Status == kv.OK:
+		delete(w.reserved, r.Key)
+		wakesOthers = true
+	case r.Queue && !reserved && wakesOthers && j.answer.Status == kv.Lost:
+		w.reserve(r.Key)
+	}
+	if wakesOthers {
+		b.Transacted, b.Freed = true, append(b.Freed, r.Key)
 	}
 }
 
-// waits reports whether j waits for a lock that it meets.
-func (j *job) waits() bool { return j.request.Waits || j.request.Instant == 0 }
+// reserve keeps a key for an update that has waited for a transaction, and lost to its write. Otherwise
+// the next transaction would lock the key before the update is back, and that would lose for ever.
+func (w *lockWaits) reserve(key kv.Key) {
+	now := time.Now()
+	maps.DeleteFunc(w.reserved, func(_ kv.Key, until time.Time) bool { return until.Before(now) })
+	w.reserved[key] = now.Add(turnLength)
+}
 
 // takeRead takes a read that has to wait, and reports whether j is one.
 func (w *lockWaits) takeRead(j *job) bool {
-	waits := j.answer.Status == kv.Blocked && j.waits()
+	waits := j.answer.Status == kv.Blocked && j.request.WaitsInShard()
 	if waits {
 		w.submit(j)
 	}
@@ -66,7 +89,7 @@ func (w *lockWaits) takeRead(j *job) bool {
 // add takes a job that a batch has found blocked. It is called before that batch or any later
 // one calls wake, so a job cannot miss this server's resolution of the lock that it met.
 func (w *lockWaits) add(ctx context.Context, j *job) {
-	if !j.waits() {
+	if !j.request.WaitsInShard() {
 		j.end(nil)
 		return
 	}

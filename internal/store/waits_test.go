@@ -1,7 +1,12 @@
 package store_test
 
 import (
+	"context"
 	"errors"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -67,9 +72,92 @@ func TestACrowdOfWaitersLetsTheOwnerCommit(t *testing.T) {
 			return err
 		})
 	}
-	must.Eventually(t, "the readers wait", func() bool {
-		return metricstest.Counter(t, server.config.Metrics, "placewell_store_lock_waits_total") >= readers
-	})
+	awaitWaiters(t, server, readers)
 	must.Pass(t, x.commit())
 	must.Pass(t, crowd.Wait())
+}
+
+// Transactions always queue for the record, so each that gets it would spoil the update's next try.
+func TestAnUpdateGetsItsTurnAmongTransactions(t *testing.T) {
+	t.Parallel()
+	const rivals, updates = 64, 20
+	c := newCluster(t)
+	server := c.addShard(1, "")[0]
+	c.raiseFormat()
+	s, key := c.store(), kv.Key{Space: "contended"}
+	var crowd sync.WaitGroup
+	defer crowd.Wait()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	for range rivals {
+		crowd.Go(func() {
+			for ctx.Err() == nil {
+				putAtomically(ctx, s, key)
+			}
+		})
+	}
+	awaitWaiters(t, server, rivals)
+	updater, wins := c.store(), 0
+	must.Eventually(t, "the updates have won", func() bool {
+		known, _, err := updater.Swap(ctx, kv.Write{Key: key, If: 1, Queue: true})
+		must.Pass(t, err)
+		_, won, err := updater.Swap(ctx, kv.Write{Key: key, If: known.Revision, Value: []byte("updated"), Queue: true})
+		must.Pass(t, err)
+		if won {
+			wins++
+		}
+		return wins == updates
+	})
+}
+
+// putAtomically is only load, so it does not matter how it ends.
+func putAtomically(ctx context.Context, s kv.Store, key kv.Key) {
+	x := kv.NewTxn(0, rand.Uint64()|1)
+	if x.Begin(ctx, s, kv.Writer{}) != nil {
+		return
+	}
+	_, _, _, err := x.Swap(ctx, s, kv.Write{Key: key, Always: true, Value: []byte("put")})
+	_ = x.Commit(ctx, s, kv.Decision{Keys: []kv.Key{key}, Discard: err != nil})
+}
+
+func awaitWaiters(t *testing.T, s *server, waits float64) {
+	t.Helper()
+	must.Eventually(t, "operations wait for a lock", func() bool {
+		return metricstest.Counter(t, s.config.Metrics, "placewell_store_lock_waits_total") >= waits
+	})
+}
+
+// The deciding shard is down, so the lock stays. The waiter's connection breaks, which puts its write in doubt.
+func TestAWaiterInDoubtHoldsUpNoOtherWrite(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	servers := []*server{c.addShard(1, "")[0], c.addShard(1, "")[0]}
+	c.raiseFormat()
+	deciding := c.shards.Owner(0)
+	address := servers[1-deciding].config.Address
+	var loseReply atomic.Bool
+	c.detours = map[string]string{address: proxy(t, clientHost, func() string { return address }, func(string) filter {
+		return func(_ []byte, isReply bool) bool { return !isReply || !loseReply.Swap(false) }
+	})}
+	s, key := c.store(), kv.Key{Space: "locked"}
+	for i := 0; c.shards.Owner(key.Slot()) == deciding; i++ {
+		key.Name = strconv.Itoa(i)
+	}
+	beginIn(t, s, 0).put("pending", key)
+	servers[deciding].stop()
+	loseReply.Store(true)
+	ctx, giveUp := context.WithCancel(t.Context())
+	waiter := behind(func() error { _, _, err := s.Swap(ctx, kv.Write{Key: key, Always: true}); return err })
+	defer func() { giveUp(); _ = <-waiter }()
+	awaitWaiters(t, servers[1-deciding], 1)
+
+	var others errgroup.Group
+	others.SetLimit(500)
+	for range kv.MaxUnsettled {
+		others.Go(func() error {
+			_, _, err := s.Swap(ctx, kv.Write{Key: kv.Key{Space: "free", Name: key.Name}, Always: true})
+			return err
+		})
+	}
+	must.Pass(t, others.Wait())
 }

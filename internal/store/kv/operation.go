@@ -144,7 +144,7 @@ func (o *operation) send(p *path) (answer Answer, err error) {
 	if o.ticketed && o.Try == 0 {
 		o.Issued = p.description.Time // No copy is in doubt, so the ticket may have a new date.
 	}
-	o.Waits = o.blocked
+	o.Waits = o.blocked && o.Try == 0 // A write in doubt keeps its ticket, and so holds up the client's later writes.
 	o.Instant = o.client.instantFor(p)
 	if first := o.deadline.IsZero(); first && o.ticketed && p.via == 0 && l.relays.offered.Load() {
 		answer, err = l.relays.swap(&o.attempts, p, &o.Request, p.conn.Probe())
@@ -158,8 +158,6 @@ func (o *operation) send(p *path) (answer Answer, err error) {
 	case err != nil:
 	case answer.Status == Outdated && o.Try == 0:
 		err = errOutdated
-	case answer.Status == Blocked && o.Try > 0: // An earlier copy may yet be applied.
-		o.blocked, err = true, ErrBlocked
 	}
 	return answer, err
 }

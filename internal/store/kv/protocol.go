@@ -134,8 +134,14 @@ type Request struct {
 	Waits bool
 }
 
-// Status is a shard's verdict. Every one but Stale, Outdated and Blocked is final: unless it is OK, no
-// copy of the write has been or will be applied, up to and including this try.
+// WaitsInShard reports whether r waits for a lock that it meets.
+func (r *Request) WaitsInShard() bool { return r.Waits || r.Instant == 0 }
+
+// NeedsVerdict reports whether r is in doubt and does not wait. Even Blocked must then be committed, to bar its earlier copies.
+func (r *Request) NeedsVerdict() bool { return r.Try > 0 && !r.WaitsInShard() }
+
+// Status is a shard's verdict. Every one but Stale and Outdated is final: unless it is OK, no copy of the write has
+// been or will be applied, up to and including this try. For that, a write must not ask to wait after its first try.
 type Status uint8
 
 // The verdicts.

@@ -98,7 +98,7 @@ func (b *Batch) Swap(r *kv.Request) kv.Answer {
 		return kv.Answer{Status: kv.Outdated}
 	}
 	answer := b.swap(r, s)
-	if answer.Status != kv.Blocked {
+	if answer.Status != kv.Blocked || r.NeedsVerdict() {
 		s.remember(r.Ticket, answer)
 	}
 	return answer

@@ -70,6 +70,7 @@ func TestTransactionMutants(t *testing.T) {
 		"a deadlock's victim may commit":  {"shard/decision.go", "from now on.\n\t\tb.set(key, nil)", ""},
 		"a decision is deleted too early": {"kv/locks.go", "keep[l.Txn] = true", "keep[l.Txn] = false"},
 		"steps have no tickets":           {"shard/batch.go", "r.Step != nil && !r.Step.NeedsTicket()", "r.Step != nil"},
+		"a blocked try bars no copy":      {"shard/batch.go", " || r.NeedsVerdict()", ""},
 		"nothing is overdue":              {"shard/decision.go", "TrimAfter: kv.MaxTxnTime", "TrimAfter: kv.MaxExpiry"},
 		"the hunt passes over locks":      {"shard/decision.go", "found.Overdue = append(found.Overdue, l)", "found.Rows--"},
 	} {

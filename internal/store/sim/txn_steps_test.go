@@ -177,7 +177,7 @@ func (a *actor) send(r kv.Request, reads bool) (kv.Answer, error) {
 		return kv.Answer{}, outcome.Refused("crashed")
 	}
 	a.sequence++
-	r.Ticket = kv.Ticket{Client: uint64(a.id), Sequence: a.sequence}
+	r.Ticket, r.Instant = kv.Ticket{Client: uint64(a.id), Sequence: a.sequence}, 1
 	for ; !reads && s.fault(10); r.Try++ {
 		late := r.Append(nil)
 		s.spawn(func(*actor) { s.deliver(late, false) })
@@ -191,8 +191,10 @@ func (a *actor) send(r kv.Request, reads bool) (kv.Answer, error) {
 		if answer.Status != kv.Blocked {
 			return answer, answer.Status.Err()
 		}
+		a.sequence++
+		r.Sequence, r.Try = a.sequence, 0
 		if aborted, _ := kv.Unblock(s.Context(), a, r.Key, []kv.Txn{r.Txn()}); len(aborted) > 0 || a.crashed {
-			return kv.Answer{}, map[bool]error{true: outcome.Unknown("gave up"), false: kv.ErrAborted}[r.Try > 0]
+			return kv.Answer{}, kv.ErrAborted
 		}
 	}
 }
