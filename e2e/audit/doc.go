@@ -32,7 +32,9 @@
 //
 // No request may fail when datagrams are lost, repeated or damaged, or when the MTU falls.
 //
-// A second application, the site, has a cache, a consumer, uploads and redirects, and can be
+// Transactions and counters have an application and a checker of their own, in package bank.
+//
+// Another application, the site, has a cache, a consumer, uploads and redirects, and can be
 // broken by a setting. Its tests judge each answer as it comes:
 //
 //	file             what is promised                                                    where

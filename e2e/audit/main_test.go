@@ -103,5 +103,8 @@ func build(dir string) error {
 			return run("go", "build", modfile, "-buildvcs=false", "-ldflags", "-s -X main.build="+name, "-o", filepath.Join(dir, name), "./site")
 		})
 	}
+	builds.Go(func() error {
+		return run("go", "build", modfile, "-buildvcs=false", "-ldflags", "-s", "-o", filepath.Join(dir, "bank"), "./bank/program")
+	})
 	return builds.Wait()
 }
