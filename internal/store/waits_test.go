@@ -146,9 +146,8 @@ func TestAWaiterInDoubtHoldsUpNoOtherWrite(t *testing.T) {
 	beginIn(t, s, 0).put("pending", key)
 	servers[deciding].stop()
 	loseReply.Store(true)
-	ctx, giveUp := context.WithCancel(t.Context())
-	waiter := behind(func() error { _, _, err := s.Swap(ctx, kv.Write{Key: key, Always: true}); return err })
-	defer func() { giveUp(); _ = <-waiter }()
+	ctx := t.Context()
+	behind(func() error { _, _, err := s.Swap(ctx, kv.Write{Key: key, Always: true}); return err })
 	awaitWaiters(t, servers[1-deciding], 1)
 
 	var others errgroup.Group
