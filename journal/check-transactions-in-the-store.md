@@ -11,7 +11,7 @@ Its short form kills one leader in a move and pauses another in a rollout. The l
 removes shards, and has a run on PostgreSQL. Any transaction may abort, so it does not judge availability.
 
 The first load had short bodies and independent clients, and its short form caught one sabotage of five. So bodies now linger over their locks, rivals
-are sent in pairs, and a client reads back what it has just committed. Each cell is one short run, and each rule that was broken was broken only once or twice.
+are sent in pairs, and a client reads back what it has just committed. Each cell is one short run, and four of the five were caught only once or twice in it.
 
 | Sabotage | First load | Present load |
 | --- | --- | --- |
@@ -19,7 +19,7 @@ are sent in pairs, and a client reads back what it has just committed. Each cell
 | A plain read passes an intent. | Missed | Not serializable |
 | No decision is kept. | Missed | Half a transaction, and a wrong counter |
 | A shortage counts open holds as sold. | A counter's rule | A counter's rule |
-| A take counts open gives as made. | Missed | The run timed out. |
+| A take counts open gives as made. | Missed | A counter's rule |
 
 ## What else held
 
