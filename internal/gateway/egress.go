@@ -123,9 +123,7 @@ func (g *Gateway) saturated(now clock.Time) bool {
 	e := &g.egress
 	if now.Sub(e.coresAt) >= coresSpan {
 		ticks := g.readCores()
-		// A mean since long ago says nothing of a surge, which will not wait for the next reading.
-		stale := now.Sub(e.coresAt) > 4*coresSpan
-		e.saturated, e.ticks, e.coresAt = stale || ticks.IdleSince(e.ticks) < mostIdle, ticks, now
+		e.saturated, e.ticks, e.coresAt = ticks.IdleSince(e.ticks) < mostIdle, ticks, now
 	}
 	return e.saturated
 }

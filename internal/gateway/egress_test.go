@@ -100,3 +100,35 @@ func TestAGatewayWithoutALeaseSlowsClientsThatSaturateIt(t *testing.T) {
 		})
 	}
 }
+
+// Linux delays an acknowledgement by 40 ms, which is more than the lateness that confirms a surge.
+func TestABurstAtAnIdleMachineIsNoSurge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, func(http.ResponseWriter, *http.Request) { time.Sleep(100 * time.Millisecond) })
+		r.config.Throttle = func(c overload.Connections) {
+			if c != overload.Accept {
+				t.Error("new connections were kept out")
+			}
+		}
+		var ticks cores.Ticks
+		r.readCores = func() cores.Ticks {
+			ticks.Idle, ticks.All = ticks.Idle+9, ticks.All+10
+			return ticks
+		}
+		sent := map[*net.TCPConn]time.Time{}
+		r.stateOf = func(socket *net.TCPConn) (socketState, bool) {
+			if sent[socket].IsZero() {
+				sent[socket] = time.Now()
+			}
+			return socketState{acknowledged: uint64(time.Since(sent[socket]) / (40 * time.Millisecond))}, true
+		}
+		var requests sync.WaitGroup
+		for range 80 {
+			requests.Go(func() {
+				r.expect(r.postWith(withConn(t.Context(), new(net.TCPConn)), "/only", ""), http.StatusOK, "done")
+			})
+			time.Sleep(2 * time.Millisecond)
+		}
+		requests.Wait()
+	})
+}
