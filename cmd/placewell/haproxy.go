@@ -26,7 +26,7 @@ managers, HAProxy goes on with the gateways that it has.`,
 	socket := cmd.Flags().String("socket", "/run/haproxy-master.sock", "the `path` that HAProxy was given with -S")
 	return operate(cmd, func(ctx context.Context, o operator) error {
 		proxy := haproxy.Proxy{File: o.args[0], Socket: *socket}
-		if _, err := proxy.Head(); err != nil {
+		if err := proxy.Check(); err != nil {
 			return err
 		}
 		for last := ""; ctx.Err() == nil; sleep.For(ctx, time.Second) {

@@ -87,30 +87,38 @@ func reweigh(weights map[string]string, backends []backend) (commands []string, 
 	return commands, ours == len(backends)*len(backends[0].servers)
 }
 
-// Head returns the operator's part of the file.
-func (p Proxy) Head() (string, error) {
+// Check returns an error unless the file has a part for this package to write.
+func (p Proxy) Check() error {
+	_, _, err := p.read()
+	return err
+}
+
+// read returns the operator's part of the file, and the part that follows the marker.
+func (p Proxy) read() (head, tail string, _ error) {
 	text, err := os.ReadFile(p.File)
+	if err != nil {
+		return "", "", err
+	}
+	head, tail, found := strings.Cut(string(text), marker)
+	if !found {
+		return "", "", fmt.Errorf("%s lacks the line %q; start from deploy/haproxy.cfg", p.File, strings.TrimSpace(marker))
+	}
+	return head, tail, nil
+}
+
+// swapTail replaces what follows the marker. It reads the rest afresh, since the operator may edit that at any time.
+func (p Proxy) swapTail(tail string) (old string, _ error) {
+	head, old, err := p.read()
 	if err != nil {
 		return "", err
 	}
-	head, _, found := strings.Cut(string(text), marker)
-	if !found {
-		return "", fmt.Errorf("%s lacks the line %q; start from deploy/haproxy.cfg", p.File, strings.TrimSpace(marker))
-	}
-	return head, nil
+	return old, renameio.WriteFile(p.File, []byte(head+marker+tail), 0o644)
 }
 
-// reload puts the old file back if HAProxy does not take the new one, so that it can still restart.
+// reload puts the old backends back if HAProxy does not take the new ones, so that it can still restart.
 func (p Proxy) reload(ctx context.Context, backends []backend) error {
-	head, err := p.Head()
+	old, err := p.swapTail(render(backends))
 	if err != nil {
-		return err
-	}
-	old, err := os.ReadFile(p.File)
-	if err != nil {
-		return err
-	}
-	if err := renameio.WriteFile(p.File, []byte(head+marker+render(backends)), 0o644); err != nil {
 		return err
 	}
 	_, _ = p.ask(ctx, "reload") // HAProxy 2.6 breaks the connection, so only its servers show the result
@@ -120,7 +128,8 @@ func (p Proxy) reload(ctx context.Context, backends []backend) error {
 			return nil
 		}
 	}
-	return errors.Join(fmt.Errorf("HAProxy did not load %s; see its log", p.File), renameio.WriteFile(p.File, old, 0o644))
+	_, err = p.swapTail(old)
+	return errors.Join(fmt.Errorf("HAProxy did not load %s; see its log", p.File), err)
 }
 
 // weights returns the weight of each server that HAProxy has, by "backend/server".

@@ -146,6 +146,28 @@ func TestAFileThatHAProxyRefusesIsTakenBack(t *testing.T) {
 	}
 }
 
+// The command tries again every second, so the operator's repair nearly always falls within an attempt.
+func TestTakingAFileBackKeepsTheOperatorsEdit(t *testing.T) {
+	t.Parallel()
+	r, plan := start(t), twoEach(t, []string{"/a"}, sayRoute)
+	plan.List[0].URL = strings.Replace(plan.List[0].URL, "http", "https", 1)
+	read := func() string { return string(must.Get(os.ReadFile(r.File))) }
+	before, failed := read(), make(chan error, 1)
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	go func() {
+		_, err := r.Update(ctx, plan)
+		failed <- err
+	}()
+	must.Eventually(t, "the file is rewritten", func() bool { return read() != before })
+	const edit = "# the operator's edit\n"
+	must.Pass(t, os.WriteFile(r.File, []byte(edit+read()), 0o600))
+	giveUp()
+	if err := <-failed; err == nil || read() != edit+before {
+		t.Errorf("the file is not the old one with the edit, or there is no error: %v", err)
+	}
+}
+
 func TestOnlySaturatedGatewaysAreSparedTheirExcess(t *testing.T) {
 	t.Parallel()
 	const requests = 500
