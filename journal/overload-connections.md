@@ -100,6 +100,7 @@ A fixed `maxconn` would refuse streams and slow routes with no overload, so the 
 | Counts what it sends in 100 ms, and holds a surge's excess until they can say so | 48%. It took gateways that ignored a connection for dead, one after another | |
 | The same, and gateways ignore no proxy's connections (**kept**), at 160 µs a packet | 90%, 1 s | 75%, 1 s, with two machines. It was about 94% from the fourth second |
 
+The hold was deleted later, since it [never applied to a request that had arrived whole](bugs/haproxy-holds-only-uploads.md).
 No lease was lost. Three more runs at 10× do not count, since the generator could not keep up with 5,600 to 12,000 requests/s. Free nginx can count no responses, so its file has no such rule.
 
 ## What is still weak
