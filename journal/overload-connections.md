@@ -41,7 +41,7 @@ Our first guess was that a fixed limit with instant refusals would bound what is
 
 | Rule | It replaces |
 | --- | --- |
-| A surge in open requests, with responses 20 ms late, starts the hurry at once. A 60 ms stall leaves too few requests to be one | Waiting 120 ms in every case |
+| A surge in open requests, with responses 45 ms late ([20 ms](bugs/harmless-burst-is-refused.md) in the runs below), starts the hurry at once. A 60 ms stall leaves too few requests to be one | Waiting 120 ms in every case |
 | While the cores then stay saturated, limits aim for 20 ms of queue and keep no floor. A limit that is too low idles the cores, which ends that | 100 to 160 ms of queue, at which every exchange costs two more packets |
 | Connections are ignored only while requests are refused or their clients are known to wait, and refused only after 800 ms of that | Ignoring them while requests still held the old ones, and refusing them after any rush |
 | Clients count as patient only if refusals outnumber answers seven to one, and only for that overload | A verdict that lasted 15 s. One from an earlier closed loop had a gateway hold a storm, and collapse alone |

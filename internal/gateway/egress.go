@@ -93,7 +93,7 @@ func (g *Gateway) watchEgress(now clock.Time) {
 func (g *Gateway) checkEgress(now clock.Time) {
 	e := &g.egress
 	backlog := overload.Backlog{Late: g.lateness(now), Busy: e.busy}
-	backlog.Saturated = (e.tight || backlog.Late > overload.LeastBacklog/2) && g.saturated(now)
+	backlog.Saturated = (e.tight || backlog.Late > overload.ShortBacklog/4) && g.saturated(now)
 	g.mu.Lock()
 	connections := g.gate.NoteBacklog(now, backlog)
 	e.hurried, e.tight = g.gate.Hurried(now), g.gate.Tight()

@@ -101,8 +101,13 @@ func TestAGatewayWithoutALeaseSlowsClientsThatSaturateIt(t *testing.T) {
 	}
 }
 
-// Linux delays an acknowledgement by 40 ms, which is more than the lateness that confirms a surge.
-func TestABurstAtAnIdleMachineIsNoSurge(t *testing.T) {
+func TestDelayedAcknowledgementsMakeNoBurstAnOverload(t *testing.T) {
+	t.Run("the longest delay, at an idle machine", func(t *testing.T) { serveABurst(t, 200*time.Millisecond, 9) })
+	t.Run("Linux's delay, at a busy machine", func(t *testing.T) { serveABurst(t, 40*time.Millisecond, 0) })
+}
+
+// serveABurst wants every request and connection accepted. The cores are idle for that many ticks in 10.
+func serveABurst(t *testing.T, acknowledgedAfter time.Duration, idle uint64) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t, func(http.ResponseWriter, *http.Request) { time.Sleep(100 * time.Millisecond) })
 		r.config.Throttle = func(c overload.Connections) {
@@ -110,9 +115,10 @@ func TestABurstAtAnIdleMachineIsNoSurge(t *testing.T) {
 				t.Error("new connections were kept out")
 			}
 		}
-		var ticks cores.Ticks
+		ticks := cores.Ticks{All: 10}
+		r.egress.ticks = ticks // the cores have been read before
 		r.readCores = func() cores.Ticks {
-			ticks.Idle, ticks.All = ticks.Idle+9, ticks.All+10
+			ticks.Idle, ticks.All = ticks.Idle+idle, ticks.All+10
 			return ticks
 		}
 		sent := map[*net.TCPConn]time.Time{}
@@ -120,7 +126,7 @@ func TestABurstAtAnIdleMachineIsNoSurge(t *testing.T) {
 			if sent[socket].IsZero() {
 				sent[socket] = time.Now()
 			}
-			return socketState{acknowledged: uint64(time.Since(sent[socket]) / (40 * time.Millisecond))}, true
+			return socketState{acknowledged: uint64(time.Since(sent[socket]) / acknowledgedAfter)}, true
 		}
 		var requests sync.WaitGroup
 		for range 80 {

@@ -6,15 +6,13 @@ import (
 	"github.com/placewell/placewell/internal/base/clock"
 )
 
-// LeastBacklog is the least lateness of responses that the gate acts on.
-const LeastBacklog = 20 * time.Millisecond
+// ShortBacklog is how late its responses are when a machine is behind with its packets. Linux delays an acknowledgement by less.
+const ShortBacklog = 45 * time.Millisecond
 
 const (
 	// A gateway may have firstFlight requests in flight, and rampGain more for each that has ended.
 	firstFlight, rampGain = 128, 3
 
-	// A machine is behind with its packets once its responses are shortBacklog late. Linux delays an acknowledgement by less.
-	shortBacklog = 45 * time.Millisecond
 	// A backlog that has lasted standingBacklog, or is that long, is not the wake of a short stall.
 	standingBacklog = 120 * time.Millisecond
 	// New connections are refused after longestIgnoring, which is before an ignored client sends its packet again.
@@ -22,7 +20,7 @@ const (
 	// A surge is a rise in the open requests by leastSurge, and by as many as are usually served in surgeTime. A short stall leaves fewer.
 	leastSurge, surgeTime = 16, 150 * time.Millisecond
 	// A tight gateway aims for tightQueue, and gives out tightShareTime by demand. That keeps each
-	// packet's wait below shortBacklog, beyond which every exchange costs an acknowledgement more.
+	// packet's wait below ShortBacklog, beyond which every exchange costs an acknowledgement more.
 	tightQueue, tightShareTime = 20 * time.Millisecond, 3 * time.Millisecond
 
 	// A gateway stays in a hurry for at most hurryTime after a refusal, and only while it refuses one request in hurryShare.
@@ -91,7 +89,7 @@ type Backlog struct {
 // NoteBacklog takes a reading, and says what to do with new connections.
 func (g *Gate) NoteBacklog(now clock.Time, b Backlog) Connections {
 	surge := g.surging(now)
-	g.behind = b.Saturated && (b.Late > shortBacklog || surge && b.Late > LeastBacklog && !g.Hurried(now))
+	g.behind = b.Saturated && b.Late > ShortBacklog
 	elapsed := b.Busy - g.busy
 	if !g.behind {
 		g.caughtUpAt, elapsed = now, -elapsed

@@ -115,7 +115,8 @@ func TestASurgeIsMetAtTheFirstLateness(t *testing.T) {
 		backlog  Backlog
 		hurried  bool
 	}{
-		"a surge":                  {60, Backlog{Late: 25 * time.Millisecond, Saturated: true}, true},
+		"a surge":                  {60, Backlog{Late: 50 * time.Millisecond, Saturated: true}, true},
+		"delayed acknowledgements": {60, Backlog{Late: 40 * time.Millisecond, Saturated: true}, false},
 		"the wake of a stall":      {10, Backlog{Late: 60 * time.Millisecond, Saturated: true}, false},
 		"a machine that keeps up":  {60, Backlog{Saturated: true}, false},
 		"a machine with idle time": {60, Backlog{Late: 60 * time.Millisecond}, false},
