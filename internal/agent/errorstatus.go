@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"cmp"
 	"context"
 	"net/http"
 	"strings"
@@ -39,8 +38,14 @@ func (w *response) reportsError() bool {
 	return w.status >= http.StatusInternalServerError || w.status >= http.StatusBadRequest && !w.isRead()
 }
 
+// grpcStatus finds the status however the handler spelt it, since Header.Set leaves a trailer's name as it is.
 func (w *response) grpcStatus() string {
-	return cmp.Or(w.Header().Get("Grpc-Status"), w.Header().Get(http.TrailerPrefix+"Grpc-Status"))
+	for name, values := range w.Header() {
+		if len(values) > 0 && strings.EqualFold(name, http.TrailerPrefix+"Grpc-Status") {
+			return values[0]
+		}
+	}
+	return w.Header().Get("Grpc-Status")
 }
 
 func (w *response) isRead() bool {

@@ -55,6 +55,9 @@ func (a *Agent) serveHTTP(ctx context.Context, x *relay.Exchange) (result relay.
 		if err == nil && w.withheld && w.last == nil {
 			err = errMayHideUnknown
 		}
+		if err == nil && transaction != nil {
+			err = w.checkVerdict()
+		}
 		if err != nil && f.Err() == nil {
 			Logger(f).Warn("request failed", "route", route.Pattern, "error", err)
 		}
@@ -139,6 +142,8 @@ type response struct {
 	keyed    bool
 	cutShort atomic.Bool
 	hijacked bool
+	// gaveError is set if the handler has given a status of 400 or above, even too late for it to be sent.
+	gaveError bool
 	// last is nil unless the body ends in such a message, which is known once wrote is set.
 	last  *lastMessage
 	wrote bool
@@ -178,6 +183,7 @@ func (w *response) WriteHeader(status int) {
 	if w.status < http.StatusOK {
 		w.status = status
 	}
+	w.gaveError = w.gaveError || status >= http.StatusBadRequest
 	if status >= http.StatusOK {
 		w.inMessages()
 	}

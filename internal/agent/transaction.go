@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strings"
 
 	"github.com/placewell/placewell/internal/agent/txn"
 	"github.com/placewell/placewell/internal/base/outcome"
@@ -20,14 +21,21 @@ import (
 
 var errOldGateway = outcome.Refused("the route is Atomic, and its gateway or a manager runs Placewell %s; upgrade it to %s", release.Previous, release.Current)
 
+var (
+	errLateStatus  = errors.New("the handler of an Atomic route gave an error status after its response had begun as a success")
+	errNoRPCStatus = errors.New("the gRPC or Connect response of an Atomic route must end in a status, with no compression but gzip")
+)
+
 // enterTransaction gives the call its part in the transaction of ctx, if that has one.
 func (c *callState) enterTransaction(ctx context.Context) (err error) {
+	if err := txn.CheckContext(ctx); err != nil {
+		return err
+	}
 	switch caller := txn.Of(ctx); {
 	case caller != nil:
 		c.cleanup.any = true
 		c.cleanup.txn, err = caller.Enter()
 	case txn.InBody():
-		err = txn.CheckOutside(ctx)
 		c.cleanup.any, c.cleanup.resumeBody = true, txn.SuspendBody()
 	}
 	return err
@@ -86,6 +94,23 @@ func (w *response) decide(ctx context.Context, result relay.Result, end *ending)
 		return relay.Result{Outcome: relay.Unknown, Cause: a.cause(err)}
 	}
 	return relay.Result{Outcome: relay.Aborted, Retryable: outcome.Retryable(err), Cause: a.cause(err)}
+}
+
+// checkVerdict returns an error unless the handler, its client and isSuccess are sure to agree on whether the answer is a success.
+func (w *response) checkVerdict() error {
+	kind := w.Header().Get("Content-Type")
+	switch {
+	case w.Status() >= http.StatusBadRequest:
+	case w.gaveError:
+		return errLateStatus
+	case w.last != nil && len(w.last.held) > 0:
+		if len(w.last.body()) == 0 {
+			return errNoRPCStatus
+		}
+	case strings.HasPrefix(kind, "application/connect+"), strings.HasPrefix(kind, "application/grpc") && w.grpcStatus() == "":
+		return errNoRPCStatus
+	}
+	return nil
 }
 
 // isSuccess reports whether the handler's answer says that its work was done.

@@ -49,10 +49,8 @@ func enterSession(ctx context.Context, write bool) (operation, error) {
 
 func (s *Session) enter(ctx context.Context, write bool) (operation, error) {
 	o := operation{Session: s, txn: txn.Of(ctx)}
-	if o.txn == nil {
-		if err := txn.CheckOutside(ctx); err != nil {
-			return o, err
-		}
+	if err := txn.CheckContext(ctx); err != nil {
+		return o, err
 	}
 	if s.config.Begun != nil {
 		o.Charge = s.config.Begun(ctx, write)

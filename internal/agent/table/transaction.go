@@ -48,16 +48,18 @@ func Atomically(ctx context.Context, body func(context.Context) error) error {
 
 // nest waits for the body's writes, so that it returns the same errors as a transaction of its own would.
 func nest(ctx context.Context, outer *txn.Scope, body func(context.Context) error) error {
+	if err := txn.CheckContext(ctx); err != nil {
+		return err
+	}
 	scope, err := outer.Enter()
 	if err != nil {
 		return err
 	}
 	err = outcome.ErrPanicked // It is replaced if the body returns.
 	defer func() { scope.Leave(err) }()
-	ctx = txn.With(ctx, scope)
-	err = body(ctx)
+	err = scope.Run(ctx, body)
 	if err == nil {
-		err = Flush(ctx)
+		err = Flush(txn.With(ctx, scope))
 	}
 	return err
 }

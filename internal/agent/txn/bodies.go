@@ -11,39 +11,48 @@ import (
 )
 
 // The body of Atomically can still see its caller's context. A step that it took with that one would silently
-// miss the transaction, so the step is refused. That can be known only of the goroutine which runs the body.
+// miss the transaction, or outlive a nested body's failure, so the step is refused. That can be known only of
+// the goroutine which runs the body.
 
 var errOuterContext = errors.New("this is inside state.Atomically, but the context is from outside it; " +
 	"use the one that the body was given, or state.Outside")
 
 var (
-	// bodies maps each goroutine that runs a body to its request. Another module's own context may be used there, as it may in another process.
+	// bodies maps each goroutine that runs a body to its innermost runningBody.
 	bodies sync.Map
 	// everBody spares a program that has no body the look at bodies.
 	everBody atomic.Bool
 )
 
-// outside is the value of Key in a context that has left its transaction on purpose.
-type outside struct{}
+type runningBody struct {
+	scope *Scope
+	// request and outer are the values of outcome.WitnessKey and Key in the context that Atomically was given.
+	request, outer any
+}
+
+// outside is the value of Key in a context that has left its transaction on purpose. It has a size, so that no two are equal.
+type outside *byte
 
 // Outside returns a context that is in no transaction.
-func Outside(ctx context.Context) context.Context { return context.WithValue(ctx, Key{}, outside{}) }
+func Outside(ctx context.Context) context.Context {
+	return context.WithValue(ctx, Key{}, outside(new(byte)))
+}
 
-// Run runs the body of a transaction that New started.
+// Run runs a body in s, which is from New or Enter.
 func (s *Scope) Run(ctx context.Context, body func(context.Context) error) error {
 	if id := goroutine.Current(); id != 0 {
 		if !everBody.Load() {
 			everBody.Store(true)
 		}
-		outer, nested := bodies.Swap(id, ctx.Value(outcome.WitnessKey{}))
+		outer, nested := bodies.Swap(id, runningBody{s, ctx.Value(outcome.WitnessKey{}), ctx.Value(Key{})})
 		defer restoreBody(outer, nested)
 	}
 	return body(With(ctx, s))
 }
 
-func restoreBody(request any, hadBody bool) {
+func restoreBody(body any, hadBody bool) {
 	if hadBody {
-		bodies.Store(goroutine.Current(), request)
+		bodies.Store(goroutine.Current(), body)
 	} else {
 		bodies.Delete(goroutine.Current())
 	}
@@ -57,20 +66,33 @@ func hasBody() bool {
 	return found
 }
 
-// CheckOutside returns an error if ctx, which is in no transaction, should have been in one.
-func CheckOutside(ctx context.Context) error {
+// CheckContext returns an error if the calling goroutine runs a body, and ctx is from outside that.
+func CheckContext(ctx context.Context) error {
 	if !everBody.Load() {
 		return nil
 	}
-	request, found := bodies.Load(goroutine.Current())
-	if found && request == ctx.Value(outcome.WitnessKey{}) && ctx.Value(Key{}) != (outside{}) {
+	if body, found := bodies.Load(goroutine.Current()); found && !body.(runningBody).allows(ctx) {
 		return errOuterContext
 	}
 	return nil
 }
 
+func (b runningBody) allows(ctx context.Context) bool {
+	if ctx.Value(outcome.WitnessKey{}) != b.request {
+		return true // Another module's own context may be used here, as it may in another process.
+	}
+	if left, ok := ctx.Value(Key{}).(outside); ok {
+		return left != b.outer
+	}
+	s := Of(ctx)
+	for s != nil && s != b.scope {
+		s = s.parent
+	}
+	return s != nil
+}
+
 // SuspendBody lets a local method run outside the transaction, until resume is called.
 func SuspendBody() (resume func()) {
-	request, found := bodies.LoadAndDelete(goroutine.Current())
-	return func() { restoreBody(request, found) }
+	body, found := bodies.LoadAndDelete(goroutine.Current())
+	return func() { restoreBody(body, found) }
 }

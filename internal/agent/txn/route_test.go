@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -26,6 +27,16 @@ func conflict(ctx context.Context) error {
 	return errors.Join(err, add(state.Outside(ctx), "read", 1))
 }
 
+// answer writes a 200 with a body, and a header of names and values in turn.
+func answer(body string, header ...string) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		for field := range slices.Chunk(header, 2) {
+			w.Header().Set(field[0], field[1])
+		}
+		fmt.Fprint(w, body)
+	}
+}
+
 var endings = []struct {
 	name, told string
 	commits    int
@@ -39,6 +50,23 @@ var endings = []struct {
 	{"Connect error", "done 200 \x02\x00\x00\x00\x0c{\"error\":{}}", 0, func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/connect+json")
 		fmt.Fprint(w, "\x02\x00\x00\x00\x0c{\"error\":{}}")
+	}},
+	{"gRPC error in lower case", "done 200", 0, func(w http.ResponseWriter, _ *http.Request) { w.Header().Set(http.TrailerPrefix+"grpc-status", "9") }},
+	{"gRPC success", "done 200", 1, answer("", "Content-Type", "application/grpc+proto", "Grpc-Status", "0")},
+	{"gRPC with no status", "aborted 500", 0, answer("", "Content-Type", "application/grpc+proto")},
+	{"gRPC-Web success in the header", "done 200", 1, answer("", "Content-Type", "application/grpc-web", "Grpc-Status", "0")},
+	{"gRPC-Web trailers in another compression", "aborted 500", 0, answer("\x81\x00\x00\x00\x02zz", "Content-Type", "application/grpc-web")},
+	{"Connect success", "done 200 \x02\x00\x00\x00\x02{}", 1, answer("\x02\x00\x00\x00\x02{}", "Content-Type", "application/connect+json")},
+	{"Connect with no end", "aborted 500", 0, answer("\x00\x00\x00\x00\x02{}", "Content-Type", "application/connect+json")},
+	{"Connect end in another compression", "aborted 500", 0, answer("\x03\x00\x00\x00\x02zz", "Content-Type", "application/connect+json")},
+	{"Connect compressed whole", "aborted 500", 0, answer("zz", "Content-Type", "application/connect+json", "Content-Encoding", "br")},
+	{"error status after a write", "aborted 500", 0, func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(w, "booked")
+		w.WriteHeader(http.StatusConflict)
+	}},
+	{"error status after another", "aborted 500", 0, func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusCreated)
+		w.WriteHeader(http.StatusInternalServerError)
 	}},
 	{"Fail", "aborted 500", 0, func(w http.ResponseWriter, r *http.Request) { placewell.Fail(w, r, errOwn) }},
 	{"panic", "aborted 500", 0, func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }},

@@ -22,6 +22,13 @@ func (x *Exchange) Atomic() bool { return x.request.atomic }
 // Transaction returns the bytes of Request.Transaction.
 func (x *Exchange) Transaction() string { return x.request.transaction }
 
+// Status returns the status that the client is to get, or 0 if that is not yet fixed.
+func (x *Exchange) Status() int {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return x.status
+}
+
 func (x *Exchange) appendDecision(reply []byte) []byte {
 	if x.request.transaction == "" {
 		return reply
