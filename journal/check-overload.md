@@ -16,8 +16,14 @@ the goodput, and bold means that the fleet did not recover.
 | b7b70ab, less the guess at saturation | 2 | 1,730 | 79% | 101% | **4%** |
 | ad56123 | 2 | 2,004 | 88% | **7%**, a lease lost | **3%** |
 | b7b70ab, less both guesses (kept) | 2 | 1,832 | 88% | 114% | **5%** |
+| ad56123 | 2 | 1,638 | 104% | 111% | **7%**, a lease lost |
 
-So both collapse and lose leases. These few runs show no regression, and cannot rule out a small one, since the best rate, and so the load, varies widely.
+Both collapse and lose leases in bursts. The best rate, and so the load, varies too widely to rank them there.
+With half the CPU the new code is probably worse: 79 to 88%, against 87 to 104%, though its median latency is about half as long.
+The likely cause is the short queue of a tight gateway (`tightQueue`). We did not test that.
+
+The kept code with `--haproxy plain` refused nothing in stalls. In two bursts of 3× it gave 83 and 72% of the whole best rate, against a goal of 80%.
+It recovered in 1 s, and lost no lease.
 
 ## Bugs
 
