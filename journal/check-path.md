@@ -19,8 +19,8 @@ It did not happen on a second run of that seed, or in a run of 98 faults that wa
 | check | result |
 | --- | --- |
 | On 6291a82: `udpchaos:1`, `shards:1`, `links:1`, `receipts:1`, `handovers:2`, `chaos:1` and the fleet checker's `opsfaults:1` | No promise was broken |
-| After the fixes: `restore`, and `settle:1` again | No promise was broken |
-| `upgrade6:2` | It failed, with 238 of 113,007 attempts told `mismatch` by gateways of v0.6.0. The changelog says that a retry with no credential may be |
+| After the fixes: `restore`, `udp:2`, `parting:1`, and `settle:1` again | No promise was broken |
+| `upgrade6:2` | It failed, with 238 of 113,007 attempts told `mismatch`. The two that were read came from gateways of v0.6.0. The changelog says that a retry with no credential may be told that |
 | The run aimed at pauses | Only `settling` failed, since that run had no sweeper |
 | 23 outside cases about keys, replays, redirects and lost writes | All passed, one after it was pointed at `examples/settle` |
 | 11,520 requests at one gateway under the race detector, four to a key, with posted writes lost, late or refused | No key ran twice, and each replay equalled its answer |
