@@ -12,6 +12,7 @@ This is model-labelled. A model that wrote none of it read the code of [a rollou
 | Four deploys and a rollback on four machines, with modules of 200 MiB, between builds of v0.6.0 and v0.7.0 | None of 111,463 requests failed, with keys or without. No process was left stopped, and no kernel timer remained. |
 | Nodes restart with a binary that is empty, or partly zeros | Each deleted it and fetched it again, and no process crashed. |
 | Two rounds of SIGKILL for a new version, on all of three machines | It was `doubtful`. |
+| `TestADeployWaitsOutAnOverload` | It passed on eight quiet cores. On three busy ones it failed twice, with its generator behind, and in one of those service came back late. |
 | 244,000 fuzzed pages of metrics | None made the node's parser panic, or its page fail to encode. |
 
 By reading, a connection is reset only when it has no calls, or after the server's goodbye. Posts use the store's connections, which are never retired.
