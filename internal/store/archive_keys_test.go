@@ -8,6 +8,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/gateway/ledger"
+	"github.com/placewell/placewell/internal/store/archive"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/restore"
 	"github.com/placewell/placewell/internal/transport/pki"
@@ -61,5 +62,22 @@ func TestARestoreSaysWhenTheFirstLogOfALaterShardIsGone(t *testing.T) {
 	must.Pass(t, a.archive.Prune(t.Context(), a.catalog(), a.progress(1).Chain, kv.InstantOf(time.Now())))
 	if err := a.restoreInto(t.Context(), c, order); !errors.Is(err, restore.ErrLoss) || !strings.Contains(err.Error(), "first writes of shard 2") {
 		t.Errorf("the restore gave %v", err)
+	}
+}
+
+// The shard may have been resumed after its last segment, and have served requests.
+func TestABackupThatEndsWithAStopDoesNotVouchForALostShard(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.addShard(1, "")
+	a := c.startBackup(c.backupDirectory())
+	order := restore.Store{At: a.awaitShipped()}
+	must.Pass(t, c.client(pki.Admin).Stop(t.Context(), 0))
+	must.Eventually(t, "the stop is shipped", func() bool { return a.catalog()[0].End().State == archive.Stopped })
+
+	next := newCluster(t)
+	next.addShard(1, "")
+	if err := a.restoreInto(t.Context(), next, order); !errors.Is(err, restore.ErrLoss) {
+		t.Fatalf("the restore gave %v", err)
 	}
 }

@@ -85,6 +85,16 @@ func (a *Archive) PutSegment(ctx context.Context, chain string, s Segment, comma
 	return a.putPacked(ctx, s.name(chain), content)
 }
 
+// Retire records that a chain's shard, which has stopped, is being replaced. It will commit nothing after the chain's end.
+func (a *Archive) Retire(ctx context.Context, c *Chain) error {
+	return a.putPacked(ctx, c.retirement(), nil)
+}
+
+// Retired reports whether Retire was called at the chain's present end.
+func (c *Chain) Retired() bool { return slices.Contains(c.objects, c.retirement()) }
+
+func (c *Chain) retirement() string { return fmt.Sprint(c.Name, "/retired-", c.End().Last) }
+
 // NoteRemoval records that a shard had left the store by an instant, as a chain of one segment with no entries.
 // The shard's own chain may never say so, since its servers may be stopped at once.
 func (a *Archive) NoteRemoval(ctx context.Context, m *kv.Map, shard int, by kv.Instant) error {

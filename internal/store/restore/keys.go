@@ -43,6 +43,21 @@ func (r *Store) checkLoss(catalog archive.Catalog, at kv.Instant, willClose func
 	return nil
 }
 
+// holds reports whether a shard still has the log that the chain copies.
+func holds(topology *kv.Topology, c *archive.Chain) bool {
+	return slices.ContainsFunc(topology.Shards, func(in kv.Inspection) bool { return in.Backup.Chain == c.Name })
+}
+
+// checkStops fails if a chain ends with a stop, and nothing shows that its shard was not resumed afterwards.
+func checkStops(catalog archive.Catalog, at kv.Instant, topology *kv.Topology) error {
+	for _, c := range catalog {
+		if end := c.End(); end.State == archive.Stopped && end.Instant >= at && !c.Retired() && !holds(topology, c) {
+			return fmt.Errorf("shard %d may have served again after its backup ended at %v, and %w", c.Shard+1, end.Instant, ErrLoss)
+		}
+	}
+	return nil
+}
+
 // checkShipped fails if a shard has, or had, writes of which no chain tells.
 func checkShipped(catalog archive.Catalog, topology *kv.Topology) error {
 	ofStore := func(c *archive.Chain) bool { return c.Store == topology.Map.Store() }

@@ -85,6 +85,11 @@ func (r *Store) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return fmt.Errorf("%w\nno shard has been replaced; to have those that were stopped serve again, run `placewell shard resume --accept-data-loss`", err)
 	}
+	for _, c := range catalog {
+		if c.End().State == archive.Stopped && holds(topology, c) {
+			_ = r.From.Retire(ctx, c) // A target that is full must not stop a restore. A later one then needs AcceptLoss.
+		}
+	}
 	r.Say("replacing the shards")
 	if err := past.each(ctx, func(ctx context.Context, i int, c *shardCopy) error { return r.install(ctx, topology.Map, i, c) }); err != nil {
 		return err
@@ -134,7 +139,10 @@ func (r *Store) check(ctx context.Context, catalog archive.Catalog, at kv.Instan
 		return topology, nil
 	}
 	willClose := func(c *archive.Chain) bool { return isShipping(topology, c) }
-	return topology, cmp.Or(r.checkLoss(catalog, at, willClose), checkShipped(catalog, topology), r.checkLaterChains(ctx, catalog, at))
+	return topology, cmp.Or(
+		r.checkLoss(catalog, at, willClose), checkShipped(catalog, topology),
+		checkStops(catalog, at, topology), r.checkLaterChains(ctx, catalog, at),
+	)
 }
 
 // stop stops the shards, and waits until the catalog has the last commits of those that are being backed up.
