@@ -45,3 +45,21 @@ One run of 12 machines had the lossy follower avoided. From 30 s on, 3 of 25 sec
 Its p99 was 13 times the steady figure, through six more unexplained seconds in which most bookings were slow. A killed zone's return is still felt.
 
 The rig used to put machines of every zone on each core, so a returning zone's starts slowed the survivors. A core now holds one zone.
+
+## A killed zone, near the survivors' peak
+
+The rig ran Larkspur on 24 machines of one core each, with `--packet-us 80 --load 0.6 --memory-scale 0.3 --steady 22 --rollout 100 --scenario zone-kill`. The machines were 52 to 57% busy,
+and the survivors carried 0.9 of peak. The leading manager's zone was killed 5 s into a rollout, for a minute. ad56123 and e973a07 took turns with three seeds, on a virtual machine that ran
+nothing else. That was before [the planner's later fixes](check-zones.md). No promise broke, and every rollout ended.
+
+| | ad56123 | e973a07 | goal |
+| --- | --- | --- | --- |
+| requests not done, of about 6,000 a second | 416, 248, 462 | 216, 329, 265 | under a second's |
+| the last of them, in s after the kill | 0.10, 0.10, 0.11 | 0.08, 0.12, 0.10 | 15 |
+| booking p99 from 1 s after the kill, over the steady figure | 4.35, 14.59, 1.52 | 1.48, **3.69**, 1.40 | 1.5, from 30 s on |
+| the same as the zone returns | 11.02, 1.91, 1.87 | 1.88, **13.20**, 1.20 | not felt |
+| booking p99 through the rollout, ms | 198, 798, 121 | 119, 148, 137 | |
+| modules started by moves, at full load | 193, 227, 186 | 40, 204, 5 | none |
+| the cores' wait for their host, s | 31, 3, 130 | 2, 115, 141 | |
+
+The ranges overlap, so this proves no gain. The new code's one bad run is the one in which the planner regrouped, which is the lead to follow. The figure from 30 s on was not kept.
