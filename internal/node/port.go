@@ -27,6 +27,8 @@ type Port struct {
 	// fixed says that its number was chosen. The kernel would give another to a port that stopped listening.
 	fixed    bool
 	accepted atomic.Int64
+	// refusals counts those that have ended.
+	refusals atomic.Int64
 
 	mu              sync.Mutex
 	state           overload.Connections
@@ -55,6 +57,7 @@ func ListenForClients(ctx context.Context, address string) (*Port, error) {
 // Accept implements net.Listener. It waits while the port refuses connections.
 func (p *Port) Accept() (net.Conn, error) {
 	for {
+		refusals := p.refusals.Load()
 		conn, err := p.Listener.Accept()
 		if err == nil || errors.Is(err, net.ErrClosed) {
 			p.accepted.Add(1)
@@ -63,10 +66,12 @@ func (p *Port) Accept() (net.Conn, error) {
 		p.mu.Lock()
 		reopened := p.reopened
 		p.mu.Unlock()
-		if reopened == nil {
+		// In a node that is paused or starved, the refusal that caused the error may be over by now.
+		if reopened != nil {
+			<-reopened
+		} else if p.refusals.Load() == refusals {
 			return nil, err
 		}
-		<-reopened
 	}
 }
 
@@ -109,6 +114,7 @@ func (p *Port) refuseUntilClear() {
 		p.become(overload.Accept)
 		close(p.reopened)
 		p.reopened = nil
+		p.refusals.Add(1)
 		p.stay(overload.Accept, trialTime)
 		if p.accepted.Load() > accepted || p.leaving {
 			return
