@@ -48,7 +48,8 @@ type exports struct {
 
 type export struct {
 	statedb.Listing
-	used atomic.Pointer[time.Time]
+	member string
+	used   atomic.Pointer[time.Time]
 }
 
 func (e *export) touch() { e.used.Store(new(time.Now())) }
@@ -105,7 +106,7 @@ func (g *Group) listCopy(_ context.Context, r copyRequest) (listing statedb.List
 		}
 		after, _ := g.Status()
 		listing = statedb.Listing{FileSet: files, Source: g.config.Address, Group: before.Group, Index: before.Applied, Term: after.Term}
-		e := &export{Listing: listing}
+		e := &export{Listing: listing, member: r.For}
 		e.touch()
 		g.exports.mu.Lock()
 		former := g.exports.byMember[r.For]

@@ -278,3 +278,17 @@ func TestAMemberOfTheReleaseBeforeIsSentRecords(t *testing.T) {
 	c.awaitTrust()
 	c.expect(longLog)
 }
+
+// A member's word that it has ended its copy may be lost, and it gives none for a copy that it did not need.
+func TestALeaderDropsTheCopyOfAMemberThatHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	c := newGroup(t, 3, nil)
+	source := c.leader()
+	must.Have(source.listCopy(c.ctx, copyRequest{For: c.others(source)[0].address}))(t)
+	c.await("the files of the copy to go", func() bool {
+		if leader := c.leader(); leader != source {
+			_ = leader.HandOver(source.address)
+		}
+		return diskUse(source.disk, "/replica/outgoing") == 0
+	})
+}

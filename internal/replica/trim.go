@@ -55,10 +55,18 @@ func (g *Group) runTrimmer() error {
 	return nil
 }
 
-// dropUnwantedExports removes the copies that are idle, or that take room which the disk lacks. A copy takes none
-// while the state has the same files, so a disk that is full can still give one to a larger disk.
+// dropUnwantedExports removes the copies that are idle, whose members have caught up, or that take room which the disk lacks.
+// A copy takes none while the state has the same files, so a disk that is full can still give one to a larger disk.
 func (g *Group) dropUnwantedExports() {
-	g.dropExports(func(e *export) bool { return time.Since(*e.used.Load()) > exportIdle || g.crowdedBy(e.FileSet) })
+	status, _ := g.Status()
+	g.dropExports(func(e *export) bool {
+		for _, m := range status.Members {
+			if status.Leading && m.Address == e.member && m.Trusted && m.Match >= e.Index {
+				return true
+			}
+		}
+		return time.Since(*e.used.Load()) > exportIdle || g.crowdedBy(e.FileSet)
+	})
 }
 
 func (g *Group) crowdedBy(files statedb.FileSet) bool {
