@@ -34,6 +34,7 @@ func TestEachRoleDoesItsJobAndTheAuditLogSaysWho(t *testing.T) {
 	contains(t, reader.ok("export", "counts"), `"key":"k"`)
 	scaler.ok("drain", "machine2")
 	scaler.fails("drain", "machine\x1b9")
+	scaler.ok("drain", "machine2", "--undo") // A drained machine that dies leaves the list by itself.
 	c.Machines[1].Kill()
 	must.Eventually(t, "the machine is down", func() bool { return c.status().machine("machine2").State == admin.MachineExpired })
 	scaler.ok("remove", "machine2")
@@ -56,6 +57,7 @@ func TestEachRoleDoesItsJobAndTheAuditLogSaysWho(t *testing.T) {
 		"reader etl done: export counts",
 		"scaler asg done: drain machine2",
 		`scaler asg failed: drain "machine\x1b9"`,
+		"scaler asg done: drain --undo machine2",
 		"scaler asg done: remove machine2",
 		"admin operator done: lookup --caller=... key",
 		"admin operator done: revoke reader etl",
