@@ -9,7 +9,7 @@ must lock as it goes. A design existed, whose commit protocol a randomized model
 A transaction has a pending row in the space `@txn`, written with its claim. Each intent or hold is a row in `@lock`, in its key's slot. A locked record
 names its owner, and a counter keeps the sums of its holds. Reads are checked once the locks are in place. One write stores the answer, resolves the
 deciding shard's own locks, and turns the pending row into a decision for the others. The shard resolves those in rounds and then deletes the decision.
-Whoever meets a lock waits in the shard, which asks the deciding shard every 25 ms. Each shard hunts for leftovers every 5 s, or once a minute if it has seen none.
+Whoever meets a lock waits in the shard, which asks the deciding shard every 25 ms. Each shard hunts for leftovers every 5 s.
 
 Every message, between shards too, is an ordinary request with a `kv.Step`. So tickets, forwarding, moved slots and instants needed no second path.
 

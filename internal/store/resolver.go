@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/pace"
@@ -22,17 +21,14 @@ const (
 	roundBurst    = 8
 	// peerTimeout bounds a round or a question. What it cuts short is found by the hunt.
 	peerTimeout = 3 * time.Second
-	// A shard that has transactions hunts every huntEvery, and any other in one period of idleHunts.
+	// Every shard hunts, even if it has met no transaction, since a move or a restore can bring it locks.
 	huntEvery = kv.MaxTxnTime
-	idleHunts = 12
 	// After each page, a hunt rests for huntRest times as long as that took to read.
 	huntRest = 50
 )
 
 type resolver struct {
 	due chan struct{}
-	// active says that the rows may have gained a transaction's since the last hunt began.
-	active atomic.Bool
 
 	mu    sync.Mutex
 	ended []kv.Lock
@@ -60,7 +56,6 @@ func (r *resolver) take() (locks []kv.Lock) {
 // does not connect to the other shards until a batch has met a transaction.
 func (s *server) noteTransactions(b *shard.Batch) (ended []kv.Lock) {
 	if b.Transacted {
-		s.resolver.active.Store(true)
 		s.peers.SetMap(b.Settings().Map)
 		s.lockWaits.wake(b.Freed)
 	}
@@ -84,9 +79,7 @@ func (s *server) runResolver(ctx context.Context) {
 		rounds.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 			defer cancel()
-			if kv.Conclude(ctx, s.peers, locks) != nil {
-				s.resolver.active.Store(true)
-			}
+			_ = kv.Conclude(ctx, s.peers, locks) // The hunt finds what this leaves.
 		})
 	}
 }
@@ -100,17 +93,13 @@ func (s *server) unblock(ctx context.Context, key kv.Key, waiters []kv.Txn) []kv
 
 // runHunts hunts until ctx ends. A server that cannot serve keeps trying, so it hunts as soon as it takes over.
 func (s *server) runHunts(ctx context.Context) {
-	for period := 0; sleep.For(ctx, huntEvery); period++ {
-		due := s.resolver.active.Swap(false) || period%idleHunts == 0
-		if due && !s.hunt(ctx) {
-			s.resolver.active.Store(true)
-		}
+	for sleep.For(ctx, huntEvery) {
+		s.hunt(ctx)
 	}
 }
 
-// hunt goes once through the rows of transactions, and reports whether it is sure that there were none.
-func (s *server) hunt(ctx context.Context) (none bool) {
-	none = true
+// hunt goes once through the rows of transactions.
+func (s *server) hunt(ctx context.Context) {
 	for found := (shard.Leftovers{}); ; {
 		var rest time.Duration
 		var shards *kv.Map
@@ -120,15 +109,14 @@ func (s *server) hunt(ctx context.Context) (none bool) {
 			rest = min(huntRest*time.Since(began), huntEvery)
 		})
 		if err != nil {
-			return false
+			return
 		}
 		if found.Rows > 0 {
-			none = false
 			s.peers.SetMap(shards)
 			s.clearLeftovers(ctx, found)
 		}
 		if found.Next == "" || !sleep.For(ctx, rest) {
-			return none
+			return
 		}
 	}
 }

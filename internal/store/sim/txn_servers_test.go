@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -221,4 +223,33 @@ func survive(t *testing.T, procedure func(*world), open error) {
 	if units := w.transferred(s); units != want {
 		w.Errorf("%d transfers took effect, want %d", units, want)
 	}
+}
+
+// A slowToSeek file holds a restore up after it has prepared the shards, and before it loads them.
+type slowToSeek struct{ io.ReadSeeker }
+
+func (f slowToSeek) Seek(offset int64, whence int) (int64, error) {
+	time.Sleep(2 * kv.MaxTxnTime)
+	return f.ReadSeeker.Seek(offset, whence)
+}
+
+// The shards hunt in vain just before the locks arrive, and no client ever meets those.
+func TestRestoredLocksAreClearedWithNoClientsHelp(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		w, s := newTxnStore(t, 0)
+		open := kv.NewTxn(0, 1)
+		must.Pass(w, open.Begin(w.Context(), s, kv.Writer{}))
+		must.Pass(w, transfer(w.Context(), s, open, account(0), stock(0)))
+		w.backUpStore()
+		w.wipe(slices.Concat(w.shards...)...)
+		w.do("restore slowly", func(ctx context.Context) error {
+			file := slowToSeek{bytes.NewReader(w.storeBackups[0].file)}
+			return w.withStore(ctx, func(c *kv.Client) error { return w.operator().RestoreStore(ctx, c, file) })
+		})
+		restored := time.Now()
+		if units, took := w.transferred(w.txnClient("later")), time.Since(restored); units != 0 || took > 3*kv.MaxTxnTime {
+			t.Errorf("%d transfers took effect, and their locks stayed for %v", units, took)
+		}
+	})
 }
