@@ -14,6 +14,12 @@ func continueIfOrphaned(*syscall.SysProcAttr) {}
 
 func (*process) setExpendable(bool) {}
 
+func (*process) mark() {}
+
+func (*process) setIdle(bool) {}
+
+func canLeaveIdle() bool { return false }
+
 func setAlarm(int, time.Duration) (stop func()) { return nil }
 
 func awaitExit(int) {}

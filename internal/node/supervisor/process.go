@@ -51,6 +51,9 @@ type process struct {
 	// memoryKills is the kernel's count as the process started.
 	memoryKills  string
 	killedByNode atomic.Bool
+	// idle is set while it should be in the kernel's idle class.
+	idle          atomic.Bool
+	changingClass sync.Mutex
 }
 
 // start runs the binary. The node opens its sockets, so that their addresses are
@@ -90,6 +93,7 @@ func (s *Supervisor) start(version func() control.Version, binary string, lock *
 		ours.Close()
 		return nil, err
 	}
+	p.mark()
 	p.statm, _ = os.Open(fmt.Sprintf("/proc/%d/statm", p.cmd.Process.Pid))
 	p.channel = s.openChannel(ours, p, version)
 	return p, nil

@@ -61,6 +61,8 @@ type Supervisor struct {
 	// These are control.CloseTimeout and the function memoryKills, except in tests.
 	closeTimeout time.Duration
 	memoryKills  func() string
+	// usesIdleClass is set if background processes may be put in that class of the kernel's scheduler.
+	usesIdleClass bool
 	// changed wakes the throttle, so that no process works unseen while it stops others.
 	changed chan struct{}
 	budget  *budget.Budget
@@ -123,6 +125,7 @@ func New(config Config) *Supervisor {
 	s := &Supervisor{
 		config: config, closeTimeout: control.CloseTimeout, memoryKills: memoryKills, changed: make(chan struct{}, 1),
 		versions: map[control.Version]*version{}, profiles: map[control.Version]*control.Profile{},
+		usesIdleClass: canLeaveIdle(),
 	}
 	s.meter = cpuMeter(config.Machine.Cores, s.ownCPU)
 	s.budget = s.newBudget()

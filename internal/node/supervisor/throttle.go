@@ -34,6 +34,8 @@ type background struct {
 	// All are charged, and those that are stoppable may be stopped for up to longestStop at a time.
 	all, stoppable []*process
 	longestStop    time.Duration
+	// patient are those that no request is about to need.
+	patient []*process
 }
 
 func (s *Supervisor) startsBesideAnother(v *version) bool {
@@ -74,6 +76,9 @@ func (s *Supervisor) background() background {
 			if leaving || !sl.ready() {
 				b.stoppable = append(b.stoppable, sl.process)
 			}
+			if leaving || s.rights.Newer.Version < v.orders.Version {
+				b.patient = append(b.patient, sl.process)
+			}
 			if leaving {
 				b.longestStop = leavingStop
 			}
@@ -85,8 +90,8 @@ func (s *Supervisor) background() background {
 // throttle holds the background processes to the budget, until there are none.
 func (s *Supervisor) throttle() {
 	var (
-		stopped      []*process
-		ran, resumed time.Time // when they were last running, and last continued
+		stopped, idle []*process
+		ran, resumed  time.Time // when they were last running, and last continued
 	)
 	watched, worked := alarms{}, make(chan os.Signal, 1)
 	signal.Notify(worked, alarmSignal)
@@ -98,8 +103,12 @@ func (s *Supervisor) throttle() {
 		s.mu.Unlock()
 		alarmed := watched.setOnly(b.stoppable)
 		s.charge()
+		if !s.usesIdleClass || !s.budget.IdleSuffices() {
+			b.patient = nil
+		}
+		idle = switchOnly(b.patient, idle, (*process).setIdle)
 		if len(b.all) == 0 {
-			stopOnly(nil, stopped)
+			switchOnly(nil, stopped, (*process).setStopped)
 			s.reserve.SetStopped(false)
 			return
 		}
@@ -123,7 +132,7 @@ func (s *Supervisor) throttle() {
 			b.stoppable, wait = nil, slice
 		}
 		s.reserve.SetStopped(len(b.stoppable) > 0)
-		stopped = stopOnly(b.stoppable, stopped)
+		stopped = switchOnly(b.stoppable, stopped, (*process).setStopped)
 		select {
 		case <-time.After(wait):
 		case <-worked:
@@ -183,16 +192,20 @@ func (s *Supervisor) awaitTurn(ctx context.Context, p *process) {
 	}
 }
 
-// stopOnly stops processes, and returns them. Any others that were stopped go on.
-func stopOnly(processes, stopped []*process) []*process {
-	send := func(all, but []*process, what syscall.Signal) {
-		for _, p := range all {
-			if !slices.Contains(but, p) {
-				_ = p.cmd.Process.Signal(what) // it may have exited
-			}
+// switchOnly turns a state on for processes, and returns them. It turns it off for any others that had it before.
+func switchOnly(processes, before []*process, set func(*process, bool)) []*process {
+	for _, p := range slices.Concat(processes, before) {
+		if on := slices.Contains(processes, p); on != slices.Contains(before, p) {
+			set(p, on)
 		}
 	}
-	send(processes, stopped, syscall.SIGSTOP)
-	send(stopped, processes, syscall.SIGCONT)
 	return processes
+}
+
+func (p *process) setStopped(stopped bool) {
+	what := syscall.SIGCONT
+	if stopped {
+		what = syscall.SIGSTOP
+	}
+	_ = p.cmd.Process.Signal(what) // it may have exited
 }

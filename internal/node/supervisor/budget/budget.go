@@ -27,6 +27,8 @@ const (
 	leastDebt, mostDebt = 500 * time.Microsecond, 100 * time.Millisecond
 	// mostCredit is kept for work that has overslept its rest.
 	mostCredit = 500 * time.Microsecond
+	// Work that waits for idle CPU could starve on a machine that has under leastIdle to spare.
+	leastIdle = 0.05
 	// Work counts as slowed for slowedHold after it has had to rest on under slowShare of the machine.
 	slowShare, slowedHold = 0.5, 5 * time.Second
 )
@@ -102,6 +104,15 @@ func (b *Budget) State() (slowed, overloaded bool) {
 	defer b.mu.Unlock()
 	b.settle()
 	return b.settled.Sub(b.slowedAt) < slowedHold, b.policy.overloadedFor > 0
+}
+
+// IdleSuffices reports whether there are requests to protect, and work could use all of its
+// allowance in the time that they and other programs leave idle.
+func (b *Budget) IdleSuffices() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.settle()
+	return b.policy.quietFor < quietTime && b.policy.spare() >= leastIdle && !b.urgent.Load()
 }
 
 func (b *Budget) settle() {
