@@ -115,7 +115,7 @@ type ProcessStatus struct {
 	LastExit *Exit `cbor:",omitempty"`
 	// FailedStarts counts the crashes in which no process began, as on a noexec mount. The node fills it in too.
 	FailedStarts int `cbor:",omitempty"`
-	// OutsideKills counts the crashes in which neither the kernel nor the node killed the process. The node fills it in too.
+	// OutsideKills counts the crashes in which the process was killed neither by the node nor for lack of memory. The node fills it in too.
 	OutsideKills int `cbor:",omitempty"`
 	// Replacing is set by the node from the order to replace a process until its successor runs.
 	Replacing bool `cbor:",omitempty"`

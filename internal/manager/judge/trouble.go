@@ -40,7 +40,7 @@ type Machine struct {
 	Suspected bool
 	// Exits counts the version's processes that ended with an error, and Kills those that a signal ended.
 	Exits, Kills int
-	// OutsideKills counts the Kills that are known to be neither the kernel's nor the node's.
+	// OutsideKills counts the Kills that are known to be neither the node's nor for lack of memory.
 	OutsideKills int
 	// OlderExits is Exits for the version before.
 	OlderExits int

@@ -1,28 +1,61 @@
 package supervisor
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"strings"
 	"syscall"
 )
 
-// memoryKills returns the kernel's count of the processes that it has killed for lack of memory, whether
-// the host's or a cgroup's. The count rises before the signal is sent. It is empty if the kernel does not tell.
-func memoryKills() string {
-	counts, _ := os.ReadFile("/proc/vmstat") // Without it, any kill may be the kernel's.
-	_, rest, _ := strings.Cut(string(counts), "\noom_kill ")
-	count, _, _ := strings.Cut(rest, "\n")
-	return count
+// A host is short of memory when under one part in leastAvailable is available. Earlyoom acts from there by default.
+const leastAvailable = 10
+
+// hostMemory is what the kernel tells of the whole host's memory.
+type hostMemory struct {
+	// kills counts the processes that it has killed for lack of memory, whether the host's
+	// or a cgroup's. The count rises before the signal is sent.
+	kills                  int64
+	totalKiB, availableKiB int64
 }
 
-// killedFromOutside reports whether a process that has been reaped was killed by neither the
-// kernel nor the node. Such a kill says nothing about its build.
+func readHostMemory() (hostMemory, error) {
+	var m hostMemory
+	err := errors.Join(
+		scanLine("/proc/vmstat", "oom_kill ", &m.kills),
+		scanLine("/proc/meminfo", "MemTotal:", &m.totalKiB),
+		scanLine("/proc/meminfo", "MemAvailable:", &m.availableKiB),
+	)
+	return m, err
+}
+
+// scanLine reads the number that follows a label in a file.
+func scanLine(path, label string, number *int64) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	_, rest, _ := strings.Cut(string(text), label)
+	_, err = fmt.Sscan(rest, number)
+	return err
+}
+
+// killedFromOutside reports whether a process that has been reaped was killed neither by the node
+// nor for lack of memory. Such a kill says nothing about its build.
+//
+// A daemon that guards the memory sends the same signal as an operator. What tells them apart is
+// whether the host was short of memory with the process in it.
 func (s *Supervisor) killedFromOutside(p *process) bool {
 	status, _ := p.cmd.ProcessState.Sys().(syscall.WaitStatus)
 	if status.Signal() != syscall.SIGKILL || p.killedByNode.Load() {
 		return false
 	}
-	return p.memoryKills != "" && p.memoryKills == s.memoryKills()
+	host, err := s.hostMemory()
+	if err != nil || host.kills != p.memoryKills {
+		return false
+	}
+	usage, _ := p.cmd.ProcessState.SysUsage().(*syscall.Rusage)
+	return host.availableKiB-usage.Maxrss >= host.totalKiB/leastAvailable
 }
 
 // kill ends the process at once.

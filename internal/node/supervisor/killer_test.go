@@ -2,7 +2,6 @@ package supervisor
 
 import (
 	"runtime"
-	"strconv"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -11,11 +10,14 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 )
 
-func TestOnlyAKillByNeitherTheKernelNorTheNodeIsFromOutside(t *testing.T) {
+func TestOnlyAKillNeitherForMemoryNorByTheNodeIsFromOutside(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	var kernels atomic.Int64
-	f.memoryKills = func() string { return strconv.FormatInt(kernels.Load(), 10) }
+	const total = 1 << 30
+	var kernels, used atomic.Int64
+	f.hostMemory = func() (hostMemory, error) {
+		return hostMemory{kills: kernels.Load(), totalKiB: total, availableKiB: total - used.Load()}, nil
+	}
 	f.order(f.version(1, control.Serving, 1))
 	signal := func(pid int) { must.Pass(t, syscall.Kill(pid, syscall.SIGKILL)) }
 	for crashes, step := range []struct {
@@ -26,6 +28,8 @@ func TestOnlyAKillByNeitherTheKernelNorTheNodeIsFromOutside(t *testing.T) {
 		{"the kernel", func(pid int) { kernels.Add(1); signal(pid) }, 0},
 		{"the node", func(int) { f.change(func() { f.versions[1].slots["main"].process.kill() }) }, 0},
 		{"an operator", signal, 1},
+		// Once the process has gone, the host has just enough again.
+		{"earlyoom", func(pid int) { used.Store(total - total/leastAvailable - 1); signal(pid) }, 1},
 	} {
 		step.kill(f.await(1, running(1)).PID)
 		after := f.await(1, func(p control.ProcessStatus) bool { return p.Crashes > crashes })
@@ -39,6 +43,7 @@ func TestTheKernelCountsItsKills(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("a node runs only on Linux")
 	}
-	_, err := strconv.Atoi(memoryKills())
-	must.Pass(t, err)
+	if host := must.Get(readHostMemory()); host.availableKiB <= 0 || host.availableKiB > host.totalKiB {
+		t.Errorf("the host has %+v", host)
+	}
 }

@@ -49,7 +49,7 @@ type process struct {
 	// askedToStop sends the one SIGTERM. A second would end the process at once, without its Close.
 	askedToStop sync.Once
 	// memoryKills is the kernel's count as the process started.
-	memoryKills  string
+	memoryKills  int64
 	killedByNode atomic.Bool
 	// idle is set while it should be in the kernel's idle class.
 	idle          atomic.Bool
@@ -74,7 +74,8 @@ func (s *Supervisor) start(version func() control.Version, binary string, lock *
 	local, localErr := listen("unix", route.LocalAddress(p.incarnation))
 	inherited = []*os.File{theirs, peers, local} // ControlFD, PeerFD, LocalFD
 
-	p.address, p.memoryKills = address, s.memoryKills()
+	host, _ := s.hostMemory() // Without it, any kill may be the kernel's.
+	p.address, p.memoryKills = address, host.kills
 	p.cmd = exec.Command(binary)
 	p.cmd.Args[0] = fmt.Sprintf("placewell-version-%d", version())
 	p.cmd.Env = append(s.limits(), os.Environ()...) // the operator's own settings win

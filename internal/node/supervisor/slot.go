@@ -40,7 +40,7 @@ type slot struct {
 	lastExit *control.Exit
 	// failedStarts counts the crashes in which no process began.
 	failedStarts int
-	// outsideKills counts those in which neither the kernel nor the node killed the process.
+	// outsideKills counts those in which the process was killed neither by the node nor for lack of memory.
 	outsideKills int
 	lastCrash    time.Time
 	problem      string
@@ -115,7 +115,7 @@ func (s *Supervisor) keepRunning(ctx context.Context, sl *slot, binary, hash str
 
 var (
 	errCannotStart = errors.New("cannot start the binary")
-	errOutsideKill = errors.New("and not by the kernel for lack of memory")
+	errOutsideKill = errors.New("and not for lack of memory")
 )
 
 // runOnce runs a process until it gives up the slot, and returns why it exited, or nil if it was replaced.

@@ -58,9 +58,9 @@ type Supervisor struct {
 	config  Config
 	running sync.WaitGroup
 	meter   func() time.Duration
-	// These are control.CloseTimeout and the function memoryKills, except in tests.
+	// These are control.CloseTimeout and readHostMemory, except in tests.
 	closeTimeout time.Duration
-	memoryKills  func() string
+	hostMemory   func() (hostMemory, error)
 	// usesIdleClass is set if background processes may be put in that class of the kernel's scheduler.
 	usesIdleClass bool
 	// changed wakes the throttle, so that no process works unseen while it stops others.
@@ -123,7 +123,7 @@ type version struct {
 // New returns a supervisor with no orders.
 func New(config Config) *Supervisor {
 	s := &Supervisor{
-		config: config, closeTimeout: control.CloseTimeout, memoryKills: memoryKills, changed: make(chan struct{}, 1),
+		config: config, closeTimeout: control.CloseTimeout, hostMemory: readHostMemory, changed: make(chan struct{}, 1),
 		versions: map[control.Version]*version{}, profiles: map[control.Version]*control.Profile{},
 		usesIdleClass: canLeaveIdle(),
 	}
