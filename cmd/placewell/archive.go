@@ -183,7 +183,8 @@ func archiveRestorer(cmd *cobra.Command) func(context.Context, operator, *kv.Cli
 		}
 		order := restore.Store{
 			From: opened, At: flags.at, Scratch: flags.scratch, Replace: *replace, AcceptLoss: *acceptLoss, KeySpace: ledger.Space,
-			Client: store, Dialer: o.Dialer, BeginGeneration: o.BeginRestored, Say: func(step string) { fmt.Fprintln(o.out, step) },
+			Client: store, Dialer: o.Dialer, Announce: o.AnnounceRestore, BeginGeneration: o.BeginRestored,
+			Say: func(step string) { fmt.Fprintln(o.out, step) },
 		}
 		return order.Run(ctx)
 	}

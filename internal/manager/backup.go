@@ -122,7 +122,7 @@ func judgeBackup(plan kv.BackupPlan, topology *kv.Topology, now time.Time) *admi
 	h := &admin.BackupHealth{Target: plan.Target.Location, Retention: plan.Retention.String()}
 	for _, i := range topology.Map.Present() {
 		in := topology.Shards[i]
-		if !in.Answered() || in.Held || in.Stopped {
+		if !in.Answered() || in.Held || in.Stopped || in.Backup.Ended {
 			continue // It commits nothing, and is reported for itself.
 		}
 		logged, restorable := plan.Given, plan.Given

@@ -65,6 +65,7 @@ func (m *manager) commands(deploy func(*leaderState, context.Context, admin.Depl
 		return r.stores.health(topology), err
 	})
 	command(m, mux, admin.OpPlanBackup, (*leaderState).planBackup)
+	command(m, mux, admin.OpAnnounceRestore, (*leaderState).announceRestore)
 	command(m, mux, admin.OpNoteTable, (*leaderState).noteCopiedTable)
 	command(m, mux, admin.OpForgetShards, func(r *leaderState, _ context.Context, none struct{}) (struct{}, error) {
 		return none, r.stores.forget()

@@ -74,6 +74,11 @@ func (s *stores) beginGeneration(ctx context.Context, topology *kv.Topology, ask
 	if err := s.client.Begin(ctx, next, shards, mayResume); err != nil {
 		return next, err
 	}
+	if s.restoring() {
+		if err := s.leaderState.commit(restoringKey.Delete()); err != nil {
+			return next, err
+		}
+	}
 	_, err = s.rediscover(ctx)
 	return next, err
 }

@@ -91,3 +91,27 @@ func TestTheVersionOfANewGenerationWaitsForAsLittleAsARollback(t *testing.T) {
 		})
 	}
 }
+
+func TestStatusAdvisesOnlyToRepeatAnInterruptedRestore(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c := startCluster(t, 1, 2, shortLease)
+		address := c.freeAddress()
+		stop := c.startStore(address)
+		c.ok(c.AddShard(c.Context(), []string{address}))
+		c.deploy("b1", build(2, ""))
+		c.ok(c.AnnounceRestore(t.Context()))
+		stop()
+		c.startStore(address)
+		health, err := c.AwaitStore(t.Context())
+		c.ok(err)
+		c.mentions(errors.New(health.Problem()), "run it again with --replace")
+		shards := [][]admin.Replica{{{State: "waiting", Waiting: "recover without them"}}}
+		health.Explain(shards)
+		c.equal(shards[0][0].Waiting, "it waits for the restore")
+
+		// An operator may still give the restore up.
+		_, err = c.ResetShards(t.Context())
+		c.ok(err)
+		c.eventually("the store has no problem", func() bool { return c.status().Store.Problem() == "" })
+	})
+}

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/store/archive"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/restore"
 	"github.com/placewell/placewell/internal/transport/pki"
@@ -175,5 +177,29 @@ func TestAContinuousBackupIsNotRestoredIntoPostgres(t *testing.T) {
 	err := c.startBackup(c.backupDirectory()).restoreInto(t.Context(), other, restore.Store{AcceptLoss: true})
 	if err == nil || !strings.Contains(err.Error(), "shard 1 is on PostgreSQL") {
 		t.Errorf("the restore gave %v", err)
+	}
+}
+
+func TestARemovedShardThatRunsOnWritesNothingToTheBackup(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.addShard(1, "")
+	leaving := c.addShard(1, "")[0]
+	a, next := c.startBackup(c.backupDirectory()), must.Have(c.shards.Remove(1))(t)
+	chain := a.progress(1).Chain
+	end := func() archive.Segment {
+		catalog := a.catalog()
+		return catalog[slices.IndexFunc(catalog, func(c *archive.Chain) bool { return c.Name == chain })].End()
+	}
+	must.Pass(t, c.manager.Install(t.Context(), next))
+	c.shards = next.Settled()
+	must.Eventually(t, "its chain is closed", func() bool { return end().State == archive.Vacant })
+	closed := end()
+	a.awaitShipped()
+	a.awaitShipped()
+	must.Pass(t, c.manager.PlanBackup(t.Context(), leaving.config.Address, a.plan))
+	a.awaitShipped()
+	if now := end(); now != closed {
+		t.Errorf("its chain has gone on from %+v to %+v", closed, now)
 	}
 }

@@ -96,6 +96,8 @@ func (m *mover) handOver(ctx context.Context) error {
 	}
 	progress, err := m.send(ctx, shard.Opening(m.move))
 	m.smallPages = progress.SmallPages
+	// This follows the opening, from which a shard that is being added learns of the generation.
+	err = cmp.Or(err, m.unbar(ctx))
 	if err == nil && !progress.Granted && shard.Copying(progress.Cursor) {
 		progress, err = m.copyRows(ctx, progress.Cursor)
 	}
@@ -106,6 +108,23 @@ func (m *mover) handOver(ctx context.Context) error {
 		return err
 	}
 	return m.change(ctx, func(b *shard.Batch) { b.NoteGrant(m.move) })
+}
+
+// unbar asks the takers about the slots that a new generation has barred. One that is silent is asked again with the next span.
+func (m *mover) unbar(ctx context.Context) error {
+	var shards *kv.Map
+	var takers []int
+	if err := m.viewRecords(ctx, nil, func(v *shard.View) { shards, takers = v.Settings().Map, v.BarredFor() }); err != nil {
+		return err
+	}
+	var asking errgroup.Group
+	for _, i := range takers {
+		asking.Go(func() error {
+			taker := m.peers.Inspector(ctx)(shards.ID(i), shards.Shards[i])
+			return m.change(ctx, func(b *shard.Batch) { b.Unbar(taker) })
+		})
+	}
+	return asking.Wait()
 }
 
 // copyRows reads each page while the one before it is on its way.

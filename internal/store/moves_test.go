@@ -1,10 +1,12 @@
 package store_test
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -64,4 +66,33 @@ func TestTransactionsStayWholeWhileSlotsMoveAwayAndBack(t *testing.T) {
 		wantValues(t, reader, value, keys...)
 	}
 	must.Pass(t, moving.Wait())
+}
+
+// The slots are due to two shards, and the one whose turn comes first is down. So the move cannot go on.
+func TestSlotsThatHaveYetToMoveServeInANewGeneration(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	servers := [][]*server{c.addShard(1, ""), c.addShard(1, ""), c.addShard(1, "")}
+	leaving, next := c.shards.Spans(2), must.Have(c.shards.Remove(2))(t)
+	first, last := leaving[0].From, leaving[len(leaving)-1].To-1
+	if next.Owner(first) == next.Owner(last) {
+		t.Fatal("one shard takes both slots")
+	}
+	c.shards = next
+	c.manager.SetMap(next)
+	must.Pass(t, c.manager.Configure(t.Context(), kv.Settings{Map: next, Index: next.Owner(last)}))
+	must.Pass(t, c.beginGeneration(t.Context()))
+	servers[next.Owner(first)][0].stop()
+
+	client, key := c.store(), kv.Pin("@kept", last, "k")
+	brief, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if _, err := client.Get(brief, key); err == nil {
+		t.Fatal("a slot was served before its taker was asked")
+	}
+	must.Pass(t, c.manager.Configure(t.Context(), kv.Settings{Map: next, Index: 2}))
+	must.Eventually(t, "the client that was turned away is served", func() bool {
+		_, err := client.Get(t.Context(), key)
+		return err == nil
+	})
 }

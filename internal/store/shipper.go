@@ -81,7 +81,7 @@ func (s *shipper) run(ctx context.Context) {
 	var in kv.Inspection
 	err := s.viewAnyShard(ctx, nil, func(v *shard.View) { in = v.Inspect() })
 	s.progress = in.Backup
-	if err != nil || in.Held || in.Settings.Format < kv.RowFormat || s.wallClock.read() == 0 {
+	if err != nil || in.Held || in.Backup.Ended || in.Settings.Format < kv.RowFormat || s.wallClock.read() == 0 {
 		return
 	}
 	if s.archive, err = archive.Open(s.plan.Target); err != nil {
@@ -172,6 +172,9 @@ func (s *shipper) shipLog(ctx context.Context) error {
 	noted.Problem = ""
 	// A shard that has stopped, or whose disk is full, refuses this and may still have log to ship.
 	_ = s.change(ctx, func(b *shard.Batch) { b.NoteProgress(noted) })
+	if noted.Ended {
+		return nil
+	}
 	if err := s.archive.CheckClaim(ctx, s.backups.cluster); err != nil {
 		return err
 	}
@@ -238,7 +241,7 @@ func (s *shipper) shipSegment(ctx context.Context, end archive.Segment) (more bo
 		return false, err
 	}
 	s.update(func(p *kv.BackupProgress) {
-		p.Index, p.Instant = last, segment.Instant
+		p.Index, p.Instant, p.Ended = last, segment.Instant, segment.State == archive.Vacant
 		for _, command := range commands {
 			p.Logged += int64(len(command))
 		}
@@ -248,7 +251,7 @@ func (s *shipper) shipSegment(ctx context.Context, end archive.Segment) (more bo
 
 func (s *shipper) runBases(ctx context.Context, mustPrune bool) {
 	var triedPruning time.Time
-	for pause := time.Duration(0); sleep.For(ctx, pause); {
+	for pause := time.Duration(0); sleep.For(ctx, pause) && !s.state().Ended; {
 		if mustPrune && time.Since(triedPruning) > pruneRetry {
 			err := s.prune(ctx)
 			s.noteOutcome(ctx, &s.pruneFailed, err)

@@ -13,6 +13,8 @@ const (
 	OpPlanBackup = rpc.Op[kv.BackupPlan, struct{}](130)
 	// OpNoteTable says that records were put into a table from a backup, so that the managers read which schemas it has.
 	OpNoteTable = rpc.Op[CopiedTable, struct{}](131)
+	// OpAnnounceRestore says that a restore is about to stop and empty the shards. That holds until the next generation.
+	OpAnnounceRestore = rpc.Op[struct{}, struct{}](132)
 )
 
 // A CopiedTable has the records that the table From had in a backup. Seal is that backup's, and says which fields they may hold.
@@ -57,6 +59,17 @@ func (c *Client) PlanBackup(ctx context.Context, plan kv.BackupPlan) error {
 func (c *Client) NoteTable(ctx context.Context, table CopiedTable) error {
 	_, err := call(ctx, c, OpNoteTable, table)
 	return err
+}
+
+// AnnounceRestore keeps the managers from taking the shards that a restore stops and empties for lost ones.
+func (c *Client) AnnounceRestore(ctx context.Context) error {
+	return c.withLeader(ctx, func(conn *rpc.Conn, leader string) error {
+		err := requireUpgraded("a restore from a continuous backup", leader, conn.Release())
+		if err == nil {
+			_, err = OpAnnounceRestore.Call(ctx, conn, struct{}{})
+		}
+		return err
+	})
 }
 
 // BeginRestored begins the generation of a store that is being restored from a backup with the given seal.

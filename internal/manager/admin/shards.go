@@ -85,6 +85,8 @@ type StoreHealth struct {
 	Silence string `json:"silence,omitempty"`
 	// Stopped lists the shards, from 0, that have gone back in time and serve nothing.
 	Stopped []int `json:"stopped,omitempty"`
+	// Restoring is set while a restore from a continuous backup stops and replaces the shards, or has been interrupted at that.
+	Restoring bool `json:"restoring,omitempty"`
 	// Reading is set while it is not known which schemas the records have.
 	Reading bool `json:"reading,omitempty"`
 	// Asking is set while restored managers may yet learn of more shards from the machines.
@@ -95,7 +97,7 @@ type StoreHealth struct {
 
 // Problem returns the gravest thing that is wrong, or "".
 func (h StoreHealth) Problem() string {
-	if h.Stopped != nil && h.Silence != "" {
+	if h.Stopped != nil && h.Silence != "" && !h.Restoring {
 		return h.Fault + "; but first, " + h.Silence
 	}
 	return cmp.Or(h.Fault, h.Unreadable, h.Silence)
@@ -105,7 +107,10 @@ func (h StoreHealth) Problem() string {
 func (h StoreHealth) Explain(shards [][]Replica) {
 	for i, servers := range shards {
 		for j := range servers {
-			if slices.Contains(h.Stopped, i) && servers[j].Waiting == "" {
+			switch stopped, waits := slices.Contains(h.Stopped, i), servers[j].Waiting != ""; {
+			case h.Restoring && (stopped || waits) && servers[j].State != "unreachable":
+				servers[j].Waiting = "it waits for the restore"
+			case stopped && !waits:
 				servers[j].Waiting = "its shard has gone back in time, and has stopped"
 			}
 		}

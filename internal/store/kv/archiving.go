@@ -47,6 +47,8 @@ type BackupProgress struct {
 	// Base is the instant of the last base from which that log goes on, or 0. Logged counts the log's bytes since.
 	Base   Instant
 	Logged int64
+	// Ended means that the target has the commit with which a removed shard gave up its last slot. It ships nothing more.
+	Ended bool `cbor:",omitempty"`
 	// Problem says why the last upload failed.
 	Problem string `cbor:",omitempty"`
 }

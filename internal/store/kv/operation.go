@@ -184,6 +184,10 @@ func (o *operation) turnElsewhere(m *Map) error {
 		// A race may lower it again, which costs only a round trip.
 		r.given[shard].Store(int32(o.slot + 1))
 		return nil
+	case int(r.giver[o.slot]) != shard:
+		// The giver is asked again, since after a new generation it may take back a slot that it has denied.
+		given := &r.given[r.giver[o.slot]]
+		given.Store(min(given.Load(), int32(o.slot)))
 	}
 	return refuseIf(o.pause(errMoving))
 }

@@ -41,6 +41,8 @@ type Store struct {
 
 	Client *kv.Client
 	Dialer *rpc.Dialer
+	// Announce is called before the first shard is stopped.
+	Announce func(context.Context) error
 	// BeginGeneration is called once every shard is held, with the seal of one of them.
 	BeginGeneration func(ctx context.Context, seal []byte) error
 	// Say tells the operator of a step.
@@ -77,6 +79,9 @@ func (r *Store) Run(ctx context.Context) (err error) {
 	}
 	// Most of the later keys are read while the store still serves.
 	if err := past.keepLaterKeys(ctx, catalog, topology.Map, r.KeySpace); err != nil {
+		return err
+	}
+	if err := r.Announce(ctx); err != nil {
 		return err
 	}
 	if err = r.stop(ctx, topology, catalog, at); err == nil {

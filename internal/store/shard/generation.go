@@ -136,6 +136,8 @@ func (b *Batch) Begin(next kv.Generation) (serves bool, _ error) {
 func (b *Batch) enter(number uint64, shards *kv.Map) {
 	b.counted = uncounted // The clock that paces the revisions may have gone back with the rows.
 	b.generation = generation{number: number, lineage: b.reading.Lineage, revision: b.nextID()}
+	// The generation voids a move's copy, so slots that were released may have long to wait for their grant.
+	b.settings.owned, b.settings.leaving = b.settings.owned.with(b.settings.leaving), kv.Span{}
 	b.settings.barred = b.settings.owned.without(shards.Spans(b.settings.index)...)
 	b.settings.out = outgoing{granted: b.settings.out.granted}
 	b.head.format = kv.RowFormat
@@ -154,9 +156,31 @@ func (b *Batch) keepOrigin() {
 
 // serves reports whether clients may use a slot here. A shard that went back in the middle of a move may own
 // slots again that it had granted, and their new shard would ignore whatever was written to them here.
-// So no shard serves slots that were due to leave when the generation began. They wait until they have moved.
+// So no shard serves slots that were due to leave when the generation began, until Unbar has proof that they have not left.
 func (v *View) serves(slot int) bool {
 	return v.settings.owns(slot) && v.settings.barred.find(slot) < 0
+}
+
+// BarredFor lists the shards to which the barred slots are due.
+func (v *View) BarredFor() (takers []int) {
+	s := &v.settings
+	if len(s.barred) == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(s.shards.Present(), func(i int) bool { return slices.Equal(s.barred.without(s.shards.Spans(i)...), s.barred) })
+}
+
+// Unbar serves the slots again that are due to a taker which does not have them. A taker that is in
+// this generation refuses every earlier grant, so it can get them only after this shard has released them anew.
+func (b *Batch) Unbar(taker kv.Inspection) {
+	s, theirs := &b.settings, taker.Settings
+	if !taker.Answered() || taker.Stopped || taker.Held || theirs.Generation != b.generation.number {
+		return
+	}
+	if theirs.Map.Store() == s.shards.Store() && theirs.Map.Layout() == s.shards.Layout() {
+		s.barred = s.barred.without(spans(s.shards.Spans(theirs.Index)).without(taker.Keeps...)...)
+		b.saveSettings()
+	}
 }
 
 // barAfterRecordedLoss bars the slots that were due to leave when v0.6.0 recorded a loss.

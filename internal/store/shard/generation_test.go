@@ -3,13 +3,16 @@ package shard
 import (
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"maps"
 	"os"
 	"testing"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/field"
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 func (tb *table) begin(next kv.Generation) (serves bool) {
@@ -158,4 +161,20 @@ func TestLossesThatAnEarlierReleaseRecordedStillApply(t *testing.T) {
 			t.Errorf("%s: it cannot be resumed", name)
 		}
 	}
+}
+
+// A server of v0.6.0 writes this row for a loss, and also if its database restarts while another server is silent.
+func TestARestartThatAnEarlierReleaseTookForALossStopsNoShard(t *testing.T) {
+	d := newDatabase(t)
+	const untold, unconfirmed, hasShards = false, true, true
+	d.startFrom(d.rows)
+	if d.commit(0) {
+		t.Fatal("a plain restart has stopped the shard")
+	}
+	d.rows[generationKey] = field.AppendUints(nil, d.reading.Lineage, 0, 0, 0, 0, field.Flags(untold, unconfirmed, hasShards), 1)
+	var wrong error
+	if d.commit(0) {
+		wrong = errors.New("the shard has stopped, though it has lost nothing")
+	}
+	knownbug.Expect(t, "postgres-restart-in-mid-upgrade-stops-shard", wrong)
 }

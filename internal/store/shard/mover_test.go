@@ -63,7 +63,12 @@ func (m *mover) begin() {
 func (m *mover) send(page kv.Transfer, caughtUp bool) {
 	m.sent = append(m.sent, page)
 	move := page.Move
-	switch progress := m.shards[NewView(m.from, nil).Settings().Map.Owner(move.Span.From)].take(page); {
+	taker := m.shards[NewView(m.from, nil).Settings().Map.Owner(move.Span.From)]
+	progress := taker.take(page)
+	if len(page.From) == 0 && NewView(m.from, nil).BarredFor() != nil {
+		m.from.run(func(b *Batch) { b.Unbar(NewView(taker, nil).Inspect()) })
+	}
+	switch {
 	case progress.Granted:
 		m.next = func() { m.from.run(func(b *Batch) { b.NoteGrant(move) }); m.next = func() { m.discard(move) } }
 	case progress.Status != kv.OK, !progress.Taken && len(page.From) > 0:

@@ -207,3 +207,40 @@ func TestAShardThatHasMissedAWholeMoveStops(t *testing.T) {
 		t.Error("it serves")
 	}
 }
+
+func (f *fleet) unbar(giver int) {
+	for _, i := range NewView(f.shards[giver], nil).BarredFor() {
+		f.shards[giver].run(func(b *Batch) { b.Unbar(NewView(f.shards[i], nil).Inspect()) })
+	}
+}
+
+func TestAGiverThatWentBackServesTheSlotsThatItsTakerLacks(t *testing.T) {
+	f := newFleet(t)
+	f.begin()
+	backup, early := maps.Clone(f.shards[0].rows), NewView(f.shards[1], nil).Inspect()
+	f.step(0)
+	f.step(0)
+	f.rewind(0, backup)
+	f.shards[0].run(func(b *Batch) { b.Unbar(early) }) // An account from an earlier generation proves nothing.
+	f.unbar(0)
+	taken := f.write(f.m.Epoch, "meanwhile")
+	if len(taken) != 60 {
+		t.Errorf("only %d writes were taken", len(taken))
+	}
+	f.finish()
+	f.wantKept(taken)
+}
+
+func TestAGenerationTakesBackTheSlotsThatAwaitTheirGrant(t *testing.T) {
+	f := newFleet(t)
+	f.begin()
+	giver := f.shards[0]
+	for m := (&mover{from: giver, shards: f.shards}); NewView(giver, nil).settings.leaving == (kv.Span{}); {
+		m.advance()
+	}
+	f.rewind(0, giver.rows)
+	f.unbar(0)
+	if !NewView(giver, nil).serves(f.m.Spans(1)[0].From) {
+		t.Error("the released slots wait for a new copy")
+	}
+}

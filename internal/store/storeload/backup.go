@@ -41,6 +41,7 @@ func (s *shard) restore(ctx context.Context, client *kv.Client) error {
 	defer say("the restore has ended")
 	order := restore.Store{
 		From: s.backup, Scratch: s.dir, Replace: true, KeySpace: "none", Client: client, Dialer: s.dialer, Say: say,
+		Announce: func(context.Context) error { return nil },
 		BeginGeneration: func(ctx context.Context, _ []byte) error {
 			return client.Begin(ctx, kv.Generation{Number: 1, Map: s.shards}, s.shards.Present(), func(int) bool { return true })
 		},

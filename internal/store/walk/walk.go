@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -71,8 +72,11 @@ func Resume(ctx context.Context, store kv.Store, task Task, step Step) error {
 	w.save = func(ctx context.Context, spans []byte) error {
 		write := place
 		write.Value, write.Expiry = slices.Concat(round, spans), kv.Expiry{TrimAfter: placeLife, DeleteAfter: placeLife}
-		_, _, err := store.Swap(ctx, write)
-		return err
+		// A full disk must not end the walk, which may be the one that frees it. The place only spares work.
+		if _, _, err := store.Swap(ctx, write); !errors.Is(err, kv.ErrFull) {
+			return err
+		}
+		return nil
 	}
 	err = w.run(ctx)
 	if slices.Contains(w.finished[:], false) {

@@ -87,3 +87,23 @@ func TestAWalkGrowsWithTheShards(t *testing.T) {
 		}
 	})
 }
+
+// full takes only deletes.
+type full struct{ kv.Store }
+
+func (s full) Swap(ctx context.Context, w kv.Write) (kv.Record, bool, error) {
+	if !w.Delete {
+		return kv.Record{}, false, kv.Full.Err()
+	}
+	return s.Store.Swap(ctx, w)
+}
+
+func TestAFullDiskDoesNotSlowAWalk(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v := &visits{count: map[int]int{}, bad: -1}
+		if usual, took := timed(t, memory.New(), 1, v), timed(t, full{memory.New()}, 1, v); took != usual {
+			t.Errorf("it took %v, and not %v", took, usual)
+		}
+	})
+}
