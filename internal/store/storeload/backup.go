@@ -13,9 +13,8 @@ import (
 	"github.com/placewell/placewell/internal/store/restore"
 )
 
-// startBackup starts a continuous backup after a while.
-func (s *shard) startBackup(ctx context.Context, client *kv.Client, after time.Duration) (err error) {
-	sleep.For(ctx, after)
+// startBackup starts a continuous backup, and waits until it has every shard's files.
+func (s *shard) startBackup(ctx context.Context, client *kv.Client) (err error) {
 	plan := kv.BackupPlan{Given: 1, Target: kv.BackupTarget{Location: filepath.Join(s.dir, "backup")}, Retention: time.Hour}
 	if s.backup, err = archive.Open(plan.Target); err == nil {
 		err = s.backup.Claim(ctx, s.dialer.Credential.Cluster())
@@ -25,20 +24,21 @@ func (s *shard) startBackup(ctx context.Context, client *kv.Client, after time.D
 			err = client.PlanBackup(ctx, address, plan)
 		}
 	}
-	for began := time.Now(); err == nil && sleep.For(ctx, 100*time.Millisecond); {
-		if !slices.ContainsFunc(s.shards.Shards, func(servers []string) bool { return client.Inspect(ctx, servers).Backup.Base == 0 }) {
-			fmt.Printf("the backup began after %v, and its bases took %.1f s\n", after, time.Since(began).Seconds())
-			break
+	for _, i := range s.shards.Present() {
+		for err == nil && client.Inspect(ctx, s.shards.Shards[i]).Backup.Base == 0 {
+			sleep.For(ctx, 100*time.Millisecond)
+			err = ctx.Err()
 		}
 	}
 	return err
 }
 
 // restore puts the shards back to the end of their backup, and prints when each step began.
-func (s *shard) restore(ctx context.Context, client *kv.Client) error {
+func (s *shard) restore(ctx context.Context, client *kv.Client, o options) error {
+	client.SetMap(s.shards)
 	began := time.Now()
 	say := func(step string) { fmt.Printf("%6.1f s  %s\n", time.Since(began).Seconds(), step) }
-	defer say("the restore has ended")
+	defer o.printRate("restore", o.fill, began)
 	order := restore.Store{
 		From: s.backup, Scratch: s.dir, Replace: true, KeySpace: "none", Client: client, Dialer: s.dialer, Say: say,
 		Announce: func(context.Context) error { return nil },

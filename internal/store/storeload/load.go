@@ -94,7 +94,7 @@ func (l *load) run(ctx context.Context) error {
 			l.note(due, err)
 		}
 	case "take", "booking":
-		task = func(s kv.Store, due time.Time) { l.note(due, l.transact(ctx, s)) }
+		task = func(s kv.Store, due time.Time) { l.note(due, l.transact(context.WithoutCancel(ctx), s)) }
 		if err := l.fillCounters(ctx); err != nil {
 			return err
 		}
@@ -176,12 +176,16 @@ func (l *load) contend(ctx context.Context) error {
 func (l *load) scan(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, l.duration)
 	defer cancel()
+	space := fresh().Space
+	if l.fill > 0 {
+		space = table
+	}
 	var records atomic.Int64
 	var scans errgroup.Group
 	for _, s := range l.stores[:min(l.scans, len(l.stores))] {
 		scans.Go(func() (err error) {
 			for err == nil {
-				err = s.Scan(ctx, "/load", func(string, kv.Record) error { records.Add(1); return nil })
+				err = s.Scan(ctx, space, func(string, kv.Record) error { records.Add(1); return nil })
 			}
 			if ctx.Err() != nil {
 				return nil

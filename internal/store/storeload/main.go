@@ -25,8 +25,8 @@ type options struct {
 	rate, clients, size, cache, scans, shards      int
 	duration, every, trim, keep, wake              time.Duration
 	upkeep, save                                   string
-	fill                                           int
-	fair, backup                                   bool
+	fill, replicas                                 int
+	fair, uncached                                 bool
 }
 
 func main() {
@@ -36,17 +36,20 @@ func main() {
 			"take (a transaction that takes from the same counter as all others) or booking (one with a claim, three takes and an insert)")
 	flag.StringVar(&o.beside, "beside", "", "a second workload, at the same rate, of which only the CPU is counted")
 	flag.StringVar(&o.engine, "engine", "embedded",
-		"embedded (three replicas) or postgres (two servers, a primary and a synchronous standby)")
+		"embedded, or postgres (two servers, a primary and a synchronous standby)")
 	flag.StringVar(&o.fault, "fault", "", "kill or pause the serving server half-way")
 	flag.IntVar(&o.fill, "fill", 0, "records to write before the run")
 	flag.StringVar(&o.save, "save", "", "back the filled store up to this file, as for a trial to start from")
-	flag.StringVar(&o.upkeep, "upkeep", "", "a list of add, remove, sweep and expire, done in turn to the filled records after each second report")
+	flag.StringVar(&o.upkeep, "upkeep", "",
+		"a list of add, remove, sweep, expire and backup, done in turn to the filled records after each second report; "+
+			"the run ends after the last, and a backup is then restored")
 	flag.DurationVar(&o.wake, "wake", 0, "how long a pause lasts; by default, to the end")
 	flag.StringVar(&o.cpus, "cpus", "", "CPUs for the servers, as for taskset; a slash begins the next shard's")
 	flag.StringVar(&o.profile, "profile", "", "directory for the servers' CPU profiles")
 	flag.IntVar(&o.rate, "rate", 50000, "operations a second")
 	flag.IntVar(&o.clients, "clients", 16, "clients, each with its own connections")
 	flag.IntVar(&o.shards, "shards", 1, "how many embedded shards to run")
+	flag.IntVar(&o.replicas, "replicas", 3, "how many servers an embedded shard has")
 	flag.IntVar(&o.scans, "scans", 1, "how many clients scan, in that workload")
 	flag.IntVar(&o.size, "size", 200, "bytes in a value")
 	flag.IntVar(&o.cache, "cache-mib", 256, "each embedded server's cache")
@@ -55,7 +58,7 @@ func main() {
 	flag.DurationVar(&o.trim, "trim", time.Minute, "how long the ledger keeps an answer")
 	flag.DurationVar(&o.keep, "keep", 5*time.Minute, "how long the ledger keeps a key")
 	flag.BoolVar(&o.fair, "fair", true, "take turns on the hot key")
-	flag.BoolVar(&o.backup, "backup", false, "start a continuous backup half-way, and restore it at the end")
+	flag.BoolVar(&o.uncached, "uncached", false, "keep the servers' tables out of the system's page cache, as if memory were short")
 	flag.Parse()
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -105,18 +108,20 @@ func measure(ctx context.Context, o options) (err error) {
 	if fault != 0 {
 		defer time.AfterFunc(o.duration/2, func() { s.signalServing(ctx, fault, o.wake) }).Stop()
 	}
+	loading, endLoad := context.WithCancel(ctx)
+	defer endLoad()
+	if o.uncached {
+		go s.evictTables(ctx)
+	}
 	ended := make(chan error, 1)
 	go func() {
 		var both errgroup.Group
 		if o.beside != "" {
 			other := &load{options: o, stores: l.stores}
 			other.workload = o.beside
-			both.Go(func() error { return other.run(ctx) })
+			both.Go(func() error { return other.run(loading) })
 		}
-		if o.backup {
-			both.Go(func() error { return s.startBackup(ctx, admin, o.duration/2) })
-		}
-		ended <- errors.Join(l.run(ctx), both.Wait())
+		ended <- errors.Join(l.run(loading), both.Wait())
 	}()
 
 	fmt.Println("    time      ops/s   p50 ms   p99 ms p99.9 ms   max ms errors  cores µs CPU/op switches/op packets/op max RSS MiB disk MiB")
@@ -135,7 +140,9 @@ func measure(ctx context.Context, o options) (err error) {
 		case <-tick:
 			if !upkeep.running {
 				period(time.Since(first.at).Round(time.Second).String())
-				upkeep.startIfDue(ctx)
+				if upkeep.startIfDue(ctx) {
+					endLoad()
+				}
 			}
 		case name := <-upkeep.ended:
 			upkeep.running = false
@@ -146,10 +153,10 @@ func measure(ctx context.Context, o options) (err error) {
 			}
 			total.add(l.drain())
 			report("all", &total, first, s.usage())
-			if err == nil && o.backup {
-				err = s.restore(ctx, admin)
+			if err == nil && s.backup != nil {
+				err = s.restore(ctx, admin, o)
 			}
-			return errors.Join(err, upkeep.failed)
+			return errors.Join(err, upkeep.failed, l.checkTable(ctx))
 		}
 	}
 }

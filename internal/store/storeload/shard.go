@@ -111,7 +111,7 @@ func (s *shard) start(ctx context.Context, o options) (err error) {
 }
 
 func (s *shard) addShard(ctx context.Context, o options) (err error) {
-	each, count := orders{Credential: s.dialer.Credential.Encode(), Profile: o.profile, CacheBytes: int64(o.cache) << 20}, 3
+	each, count := orders{Credential: s.dialer.Credential.Encode(), Profile: o.profile, CacheBytes: int64(o.cache) << 20}, o.replicas
 	if o.engine == "postgres" {
 		if err := s.startDatabases(o.cpus); err != nil {
 			return err

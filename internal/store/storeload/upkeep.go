@@ -1,9 +1,12 @@
 package main
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -15,21 +18,48 @@ import (
 	"github.com/placewell/placewell/internal/store/walk"
 )
 
-// fillers is how many writes are under way while the table is filled.
-const fillers = 4096
+const (
+	table = "/fill"
+	// fillers is how many operations are under way while the table is filled or checked.
+	fillers = 4096
+	// checked is about how many of its records are read back at the end.
+	checked = 50_000
+	// rowOverhead is what a row's key, revision and date add to its value.
+	rowOverhead = 45
+)
 
-func (l *load) fillTable(ctx context.Context) error {
-	var written atomic.Int64
-	var filling errgroup.Group
+// filled returns one of the table's records, whose value does not compress.
+func (o options) filled(number int) kv.Write {
+	seed, value := sha256.Sum256(fmt.Append(nil, number)), make([]byte, o.size)
+	_, _ = rand.NewChaCha8(seed).Read(value) // It never fails.
+	return kv.Write{Key: kv.Key{Space: table, Name: string(seed[:16])}, Value: value}
+}
+
+// eachFilled visits every so many of the table's records.
+func (l *load) eachFilled(every int, visit func(kv.Store, kv.Write) error) error {
+	var next atomic.Int64
+	var visiting errgroup.Group
 	for i := range min(fillers, l.fill) {
-		filling.Go(func() (err error) {
-			for err == nil && written.Add(1) <= int64(l.fill) {
-				_, _, err = l.stores[i%len(l.stores)].Swap(ctx, kv.Write{Key: fresh(), Value: noise(l.size)})
+		visiting.Go(func() (err error) {
+			for err == nil {
+				number := int(next.Add(1)-1) * every
+				if number >= l.fill {
+					break
+				}
+				err = visit(l.stores[i%len(l.stores)], l.filled(number))
 			}
 			return err
 		})
 	}
-	if err := filling.Wait(); err != nil || l.save == "" {
+	return visiting.Wait()
+}
+
+func (l *load) fillTable(ctx context.Context) error {
+	err := l.eachFilled(1, func(s kv.Store, w kv.Write) error {
+		_, _, err := s.Swap(ctx, w)
+		return err
+	})
+	if err != nil || l.save == "" {
 		return err
 	}
 	file, err := os.Create(l.save)
@@ -37,6 +67,19 @@ func (l *load) fillTable(ctx context.Context) error {
 		return err
 	}
 	return errors.Join(l.stores[0].(*kv.Client).Backup(ctx, file), file.Close())
+}
+
+func (l *load) checkTable(ctx context.Context) error {
+	if strings.Contains(l.upkeep, "expire") {
+		return nil
+	}
+	return l.eachFilled(l.fill/checked+1, func(s kv.Store, w kv.Write) error {
+		r, err := s.Get(ctx, w.Key)
+		if err == nil && !bytes.Equal(r.Value, w.Value) {
+			return fmt.Errorf("the record %q has been lost or changed", w.Key.Name)
+		}
+		return err
+	})
 }
 
 // An upkeep does one piece of maintenance after another under the load, each with a line of its own in the report.
@@ -55,44 +98,66 @@ func newUpkeep(s *shard, o options, store *kv.Client) *upkeep {
 	return &upkeep{shard: s, options: o, store: store, left: strings.Fields(strings.ReplaceAll(o.upkeep, ",", " ")), ended: make(chan string, 1)}
 }
 
-func (u *upkeep) startIfDue(ctx context.Context) {
+// startIfDue starts the next piece at each second report. It reports whether the last one is over.
+func (u *upkeep) startIfDue(ctx context.Context) (over bool) {
 	u.reports++
 	if u.reports%2 != 0 || len(u.left) == 0 {
-		return
+		return len(u.left) == 0 && u.options.upkeep != ""
 	}
 	name := u.left[0]
 	u.left, u.running = u.left[1:], true
 	go func() {
 		began := time.Now()
-		u.failed = errors.Join(u.failed, u.do(ctx, name))
-		fmt.Printf("%s took %.1f s\n", name, time.Since(began).Seconds())
+		records, err := u.do(ctx, name)
+		u.failed = errors.Join(u.failed, err)
+		u.options.printRate(name, records, began)
 		u.ended <- name
 	}()
+	return false
 }
 
-func (u *upkeep) do(ctx context.Context, name string) error {
-	switch s := u.shard; name {
+func (o options) printRate(name string, records int, began time.Time) {
+	seconds := time.Since(began).Seconds()
+	rate := float64(records) / seconds
+	fmt.Printf("%s took %.1f s, at %.0f records/s and %.1f MiB/s\n", name, seconds, rate, rate*float64(o.size+rowOverhead)/(1<<20))
+}
+
+// do returns how many of the table's records it has worked on.
+func (u *upkeep) do(ctx context.Context, name string) (records int, err error) {
+	switch s, all := u.shard, u.options.fill; name {
 	case "add":
-		return s.addShard(ctx, u.options)
+		share := all / (len(s.shards.Present()) + 1)
+		return share, s.addShard(ctx, u.options)
 	case "remove":
-		next, err := s.shards.Remove(len(s.shards.Shards) - 1)
-		if err != nil {
-			return err
+		share := all / len(s.shards.Present())
+		if s.shards, err = s.shards.Remove(len(s.shards.Shards) - 1); err != nil {
+			return 0, err
 		}
-		s.shards = next
-		return s.install(ctx)
+		return share, s.install(ctx)
+	case "backup":
+		return all, s.startBackup(ctx, u.store)
 	case "sweep":
-		return walk.All(ctx, u.store, fresh().Space, u.rewritePage)
+		return u.sweep(ctx)
 	case "expire":
-		return walk.Expiry{Table: fresh().Space, KeepFor: time.Second}.Pass(ctx, u.store)
+		return all, walk.Expiry{Table: table, KeepFor: time.Second}.Pass(ctx, u.store)
 	}
-	return fmt.Errorf("there is no upkeep %q", name)
+	return 0, fmt.Errorf("there is no upkeep %q", name)
 }
 
-func (u *upkeep) rewritePage(ctx context.Context, from kv.Listing, _ int) (kv.Listing, bool, error) {
-	page, err := u.store.List(ctx, from)
-	if err == nil {
-		_, err = u.store.Tend(ctx, kv.Chore{Page: kv.Page{Next: from, Entries: page.Entries}})
-	}
-	return page.Next, false, err
+// sweep rewrites records for as long as four reports take, since all of a large table would take too long.
+func (u *upkeep) sweep(ctx context.Context) (records int, err error) {
+	var rewritten atomic.Int64
+	end := time.Now().Add(4 * u.options.every)
+	err = walk.All(ctx, u.store, table, func(ctx context.Context, from kv.Listing, _ int) (kv.Listing, bool, error) {
+		if time.Now().After(end) {
+			return kv.Listing{Slot: kv.Slots}, false, nil
+		}
+		page, err := u.store.List(ctx, from)
+		if err == nil {
+			_, err = u.store.Tend(ctx, kv.Chore{Page: kv.Page{Next: from, Entries: page.Entries}})
+		}
+		rewritten.Add(int64(len(page.Entries)))
+		return page.Next, false, err
+	})
+	return int(rewritten.Load()), err
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io/fs"
 	"os"
@@ -10,6 +11,9 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/placewell/placewell/internal/base/sleep"
 )
 
 // usage is what a shard has used so far.
@@ -73,4 +77,17 @@ func (s *shard) usage() usage {
 		return nil
 	})
 	return u
+}
+
+// evictTables drops the servers' tables from the page cache twice a second, so that most reads which miss their own caches go to the disk.
+func (s *shard) evictTables(ctx context.Context) {
+	for sleep.For(ctx, time.Second/2) {
+		paths, _ := filepath.Glob(filepath.Join(s.dir, "server*", "state", "*.sst")) // The pattern is well formed.
+		for _, path := range paths {
+			if file, err := os.Open(path); err == nil { // A compaction may have deleted it.
+				_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+				file.Close()
+			}
+		}
+	}
 }
