@@ -179,9 +179,9 @@ func (v *View) List(l kv.Listing) kv.Answer {
 func (v *View) Page(l kv.Listing, end int) kv.Page {
 	space := l.From.Space
 	rows := v.scan(position(space, l.Slot, l.From.Name), position(space, end, ""), pageRows)
-	page := kv.Page{Next: kv.Listing{From: kv.Key{Space: space}, Slot: end}}
+	page := kv.Page{Next: kv.Listing{From: kv.Key{Space: space}, Slot: end}, Entries: make([]kv.Entry, 0, len(rows))}
 	var (
-		held  []stored
+		held  = make([]stored, 0, len(rows))
 		tails []string
 		size  int
 	)

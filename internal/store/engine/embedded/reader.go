@@ -100,36 +100,67 @@ func (p *proposal) find(key string) (int, bool) {
 	return slices.BinarySearchFunc(p.rows, key, func(row engine.Row, key string) int { return strings.Compare(row.Key, key) })
 }
 
-// Range implements engine.Reader.
-func (r *reader) Range(from, to string, limit, size int) (rows []engine.Row, err error) {
-	defer r.rows.SetBounds(nil, []byte{replica.Reserved})
-	// In a large shard, few of the rows are in memory.
-	for expected := 16; from < to && len(rows) < limit && size > 0; expected = min(4*expected, 1<<12) {
-		changes := r.changes(from, to, expected)
+// roundRows bounds the rows that one round of Range asks for.
+const roundRows = 1 << 12
+
+// Range implements engine.Reader. It reads the database first, since each search of the
+// rows in memory costs as much as hundreds of stored rows, and those say how far it must go.
+func (r *reader) Range(from, to string, limit, size int) (rows []engine.Row, _ error) {
+	// A round falls short only if memory has deleted some of its rows. The next then reads more.
+	for spare := 0; from < to && len(rows) < limit && size > 0; spare = min(4*spare+16, roundRows) {
+		wanted := min(limit-len(rows), roundRows) + spare
+		stored, end, err := r.stored(from, to, wanted, size)
+		if err != nil {
+			return nil, err
+		}
+		changes := r.changes(from, end, wanted+len(stored))
 		changed := changes.rows
-		// The bound keeps the iterator from wading through deleted rows beyond it.
-		r.rows.SetBounds(nil, []byte(changes.to))
-		stored := r.pastDrops(r.rows.SeekGE([]byte(from)), changes.dropped)
-		for (stored || len(changed) > 0) && len(rows) < limit && size > 0 {
+		stored = slices.DeleteFunc(stored, func(row engine.Row) bool { return row.Key >= changes.to })
+		for len(stored)+len(changed) > 0 && len(rows) < limit && size > 0 {
 			var row engine.Row
-			if len(changed) > 0 && (!stored || changed[0].Key <= string(r.rows.Key())) {
+			if len(changed) > 0 && (len(stored) == 0 || changed[0].Key <= stored[0].Key) {
 				row, changed = changed[0], changed[1:]
 			} else {
-				row = engine.Row{Key: string(r.rows.Key()), Value: bytes.Clone(r.rows.Value())}
+				row = stored[0]
 			}
-			if stored && row.Key == string(r.rows.Key()) {
-				stored = r.pastDrops(r.rows.Next(), changes.dropped)
+			if len(stored) > 0 && row.Key == stored[0].Key {
+				stored = stored[1:]
 			}
 			if row.Value != nil {
-				rows, size = append(rows, row), size-len(row.Value)
+				rows, size = append(slices.Grow(rows, 1+len(stored)), row), size-len(row.Value)
 			}
-		}
-		if err := r.rows.Error(); err != nil {
-			return nil, err
 		}
 		from = changes.to
 	}
 	return rows, nil
+}
+
+// stored is Range for the database's rows that have not been dropped. It returns all that are below end.
+func (r *reader) stored(from, to string, limit, size int) (rows []engine.Row, end string, _ error) {
+	r.rows.SetBounds(nil, []byte(to))
+	defer r.rows.SetBounds(nil, []byte{replica.Reserved})
+	dropped := r.dropped()
+	for more := r.rows.SeekGE([]byte(from)); r.pastDrops(more, dropped); more = r.rows.Next() {
+		row := engine.Row{Key: string(r.rows.Key()), Value: bytes.Clone(r.rows.Value())}
+		rows, size = append(rows, row), size-len(row.Value)
+		if len(rows) == limit || size <= 0 {
+			return rows, row.Key + "\x00", r.rows.Error()
+		}
+	}
+	return rows, to, r.rows.Error()
+}
+
+// dropped returns the ranges that have been dropped, and that the database may still have.
+func (r *reader) dropped() (ranges []keyRange) {
+	for _, p := range r.pending {
+		ranges = append(ranges, p.drops...)
+	}
+	for _, l := range r.held.layers {
+		for _, d := range l.drops {
+			ranges = append(ranges, d.keyRange)
+		}
+	}
+	return ranges
 }
 
 // changes returns the first rows of a range that the database does not show yet.

@@ -10,10 +10,11 @@ import (
 )
 
 // A generation keeps its versions in no order of key, so that writes pay nothing for scans. Scans come in
-// long series, as in a move or a sweep, and each sorts a few more runs of the versions for those that follow.
+// long series, as in a move or a sweep, and each sorts some more runs of the versions for those that follow.
 const (
-	runLength   = 1024
-	runsPerScan = 2
+	runLength = 1024
+	// A scan sorts runsPerScan, and 1 in sortShare of the rest, which costs about as much as its search of that rest.
+	runsPerScan, sortShare = 2, 4
 )
 
 // A sortedRun has the newest version of each key among runLength consecutive ones of a lane, in order of key.
@@ -72,7 +73,7 @@ func (g *generation) sortedRuns(first int, rows rowLog, lane []int32) (runs []so
 		return runs[:whole]
 	}
 	more := slices.Clip(runs)
-	for len(more) < min(whole, len(runs)+runsPerScan) {
+	for len(more) < min(whole, len(runs)+runsPerScan+(whole-len(runs))/sortShare) {
 		more = append(more, sortRun(rows, lane[len(more)*runLength:][:runLength]))
 	}
 	g.sorted[first].Store(&more)
