@@ -26,7 +26,7 @@ and never inside one, and a result that nobody reads would pass every linter. An
 counter, depending on timing and placement. So only `Flush` and `Atomically` report it, and only for their own work. The benchmark's first program answered a full sailing with a 200,
 and was rightly told `aborted`.
 
-**A body's use of the outer context is refused.** It would miss the transaction without a sign. The check goes by goroutine and request, so it cannot see a goroutine that the body starts.
+**A body's use of the outer context is refused.** It would miss the transaction without a sign. The first check went by goroutine, and [missed the others](bugs/goroutine-misses-its-transaction.md).
 
 ## A hot record collapsed
 

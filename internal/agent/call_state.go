@@ -85,7 +85,7 @@ func (t *callCleanup) release(err *error) {
 // begin looks for a replica here, or else says why the call is not made.
 func (c *callState) begin(ctx context.Context, m *decl.Method) (err error) {
 	from, ok := ctx.(*frame)
-	if ok && !from.scope.metadata.traced() && !from.scope.timed.Open() && from.scope.txn == nil && !txn.InBody() {
+	if ok && !from.scope.metadata.traced() && !from.scope.timed.Open() && from.scope.txn == nil && !txn.InBody() && !from.loan.Lent() {
 		c.scope = from.scope
 	} else if from, err = c.derive(ctx, m); err != nil {
 		return err
@@ -100,7 +100,7 @@ func (c *callState) begin(ctx context.Context, m *decl.Method) (err error) {
 		}
 		site = from.at.AddSite(to.binding, to.index, a.host.Replica(to.module) != nil)
 	}
-	c.from, c.site, c.depth = from, site, from.depth+1
+	c.from, c.site, c.depth = from, site, int(from.depth)+1
 	if d := a.config.Divert; site.Node.Refusal.Load() == nil && (d == nil || !d.Armed.Load() || !d.Wants(int(site.Method))) {
 		c.replica = a.host.Replica(int(site.Module))
 	}
@@ -210,10 +210,20 @@ func (c *callState) enter() *frame {
 	if c.apart || c.sampled {
 		return nil
 	}
+	if c.counted && c.mayOverlap() {
+		return &frame{scope: s, at: site.To, depth: int32(c.depth)}
+	}
 	if uint(site.Frame) < uint(len(s.frames)) { // as s.frame, without a look at the position
 		return &s.frames[site.Frame]
 	}
 	return s.frame(site.To, c.depth)
+}
+
+// mayOverlap reports whether a counted call may run beside another from the same site. Two such runs must not
+// share a frame, since each may lend its context to a transaction. Without an owner, every call is counted.
+func (c *callState) mayOverlap() bool {
+	r := c.scope.request
+	return r.owner != 0 || int(r.calls.Load()) != c.depth
 }
 
 // leave is deferred. It turns a method's panic into its error.

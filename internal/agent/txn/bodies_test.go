@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/placewell/placewell/placewelltest"
@@ -39,5 +40,61 @@ func TestABodyCannotUseAnOuterContextOfAnyKind(t *testing.T) {
 			return errors.Join(part(ctx), call(ctx, near, part))
 		}), nil)
 		wantBalances(p.Context(), t, map[string]int{"a": 2, "kept": 2, "stray": 0})
+	})
+}
+
+func TestNoGoroutineCanUseTheContextThatABodyHasBorrowed(t *testing.T) {
+	inEachLayout(t, func(t *testing.T, p *placewelltest.Program) {
+		write := func(ctx context.Context) error { return add(ctx, "stray", 1) }
+		part := func(outer context.Context) error {
+			derived, cancel := context.WithCancel(outer)
+			defer cancel()
+			begun, result := make(chan context.Context), make(chan error)
+			go func() { // It is older than the body, as a pool's worker is.
+				inner := <-begun
+				for _, err := range []error{write(outer), write(derived), call(outer, near, write), call(outer, far, write), state.Atomically(outer, write)} {
+					if err == nil || !strings.Contains(err.Error(), "state.Outside") {
+						t.Errorf("a step with the outer context gave %v", err)
+					}
+				}
+				result <- errors.Join(add(inner, "a", 1), call(state.Outside(outer), far, func(ctx context.Context) error { return add(ctx, "kept", 1) }))
+			}()
+			err := state.Atomically(outer, func(inner context.Context) error {
+				begun <- inner
+				return <-result
+			})
+			return errors.Join(err, add(outer, "after", 1))
+		}
+		wantError(t, errors.Join(part(p.Context()), call(p.Context(), near, part), state.Atomically(p.Context(), part)), nil)
+		wantBalances(p.Context(), t, map[string]int{"a": 3, "kept": 3, "after": 3, "stray": 0})
+	})
+}
+
+func TestCallsSideBySideEachHaveAContextToLend(t *testing.T) {
+	inEachLayout(t, func(t *testing.T, p *placewelltest.Program) {
+		fanOut := func(ctx context.Context) error {
+			var inside, calls sync.WaitGroup
+			inside.Add(2)
+			transact := func(key string) {
+				arrive := sync.OnceFunc(inside.Done)
+				defer arrive()
+				wantError(t, call(ctx, far, func(ctx context.Context) error {
+					return state.Atomically(ctx, func(ctx context.Context) error {
+						arrive()
+						inside.Wait()
+						return add(ctx, key, 1)
+					})
+				}), nil)
+			}
+			calls.Go(func() { transact("a") })
+			transact("b")
+			calls.Wait()
+			return nil
+		}
+		const rounds = 100 // The first calls from a site share nothing.
+		for range rounds {
+			wantError(t, errors.Join(fanOut(p.Context()), call(p.Context(), near, fanOut)), nil)
+		}
+		wantBalances(p.Context(), t, map[string]int{"a": 2 * rounds, "b": 2 * rounds})
 	})
 }

@@ -75,7 +75,7 @@ func post(t *testing.T, url, key string) string {
 	if key != "" {
 		request.Header.Set("Idempotency-Key", key)
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := ownClient.Do(request)
 	if err != nil {
 		return err.Error()
 	}

@@ -146,3 +146,6 @@ func TestAGatewayThatDoesNotKnowOfAtomicRoutesIsRefusedByName(t *testing.T) {
 		t.Errorf("the client was told %d %s", w.Code, w.Body)
 	}
 }
+
+// ownClient stays off the default transport, whose connections any test's server closes when it stops.
+var ownClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}

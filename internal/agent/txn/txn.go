@@ -84,9 +84,6 @@ func Of(ctx context.Context) *Scope {
 	return s
 }
 
-// With returns a context in s.
-func With(ctx context.Context, s *Scope) context.Context { return context.WithValue(ctx, Key{}, s) }
-
 // New starts a transaction. It costs nothing in the store until its first step or remote call.
 func New(ctx context.Context, store kv.Store) *Scope {
 	return newBranch(ctx, store, kv.NewTxn(rand.IntN(kv.Slots), rand.Uint64()|1), MaxTime)
