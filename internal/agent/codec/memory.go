@@ -51,8 +51,14 @@ func cloneBytes(memory []byte) unsafe.Pointer {
 
 // stay returns v without making the compiler move *v to the heap. Its result must not be
 // stored outside the stack, which holds for every walk of a linked program.
-func stay[T any](v *T) unsafe.Pointer {
-	address := uintptr(unsafe.Pointer(v))
+func stay[T any](v *T) unsafe.Pointer { return hide(unsafe.Pointer(v)) }
+
+// hide must make no call while the address is a number, since the stack may move in one. The directives keep -race from adding any.
+//
+//go:norace
+//go:nocheckptr
+func hide(p unsafe.Pointer) unsafe.Pointer {
+	address := uintptr(p)
 	return *(*unsafe.Pointer)(unsafe.Pointer(&address))
 }
 
