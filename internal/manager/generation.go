@@ -70,7 +70,7 @@ func (s *stores) beginGeneration(ctx context.Context, topology *kv.Topology, ask
 	if err != nil {
 		return next, err
 	}
-	next = kv.Generation{Number: number, Map: topology.Map}
+	next = kv.Generation{Number: number, Began: kv.InstantOf(time.Now()), Map: topology.Map}
 	if err := s.client.Begin(ctx, next, shards, mayResume); err != nil {
 		return next, err
 	}

@@ -63,6 +63,7 @@ func TestConformance(t *testing.T) {
 			t.Run("expiry", s.testExpiry)
 			t.Run("scan", s.testScan)
 			t.Run("transactions", s.testTransactions)
+			t.Run("queues", s.testQueues)
 			t.Run("linearizable", func(t *testing.T) { startTraffic(t, s.newClient).verify() })
 		})
 	}

@@ -26,6 +26,8 @@ var OpBegin = rpc.Op[Generation, bool](47)
 type Generation struct {
 	// Number is a version above all that have run, and below all that will.
 	Number uint64
+	// Began is the date by the managers' clock. It tells which tasks are older, even those from another cluster's backup.
+	Began Instant
 	// Map is the managers'.
 	Map *Map
 	// Resume lets a shard that has stopped serve again.

@@ -7,7 +7,7 @@ import (
 	"github.com/placewell/placewell/internal/base/field"
 )
 
-// A Step turns a Request into an operation of a transaction or on a counter. The methods of Txn make them.
+// A Step turns a Request into an operation of a transaction, or on a counter or a queue.
 type Step struct {
 	Kind StepKind
 	Txn  Txn
@@ -30,11 +30,15 @@ const (
 	StepCount
 	StepLocks // lists the locks on a key
 	StepCheck // is Lost unless a Read still holds
+	StepReadQueue
 	StepBegin
 	StepLock
 	StepSwap
 	StepTake
 	StepGive
+	StepEnqueue
+	StepClaim
+	StepRename
 	StepCommit
 	StepDiscard
 	StepAbort
@@ -67,6 +71,9 @@ func (r *Request) Validate() error {
 }
 
 func (s *Step) validate(w *Write) error {
+	if s.OnQueue() {
+		return s.validateOnQueue(w)
+	}
 	counts := s.Kind == StepCount || s.Kind == StepTake || s.Kind == StepGive
 	onLocks, ends := s.Kind == StepLocks || s.Kind >= StepAsk, StepCommit <= s.Kind && s.Kind <= StepAbort
 	switch {

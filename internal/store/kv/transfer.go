@@ -16,6 +16,8 @@ type Move struct {
 	Span          Span
 	// Generation and ID order a giver's moves. A taker refuses one once it has met a later.
 	Generation, ID uint64
+	// Began is that of the generation.
+	Began Instant
 }
 
 // A Transfer is one page of a move.

@@ -34,7 +34,7 @@ var (
 	// ErrLongWait ends a step that has waited for MaxLockWait.
 	ErrLongWait = outcome.Refused("other transactions have kept the key locked for %v", MaxLockWait)
 	// ErrOldFormat refuses transactions and counters at a shard whose rows are not yet in RowFormat.
-	ErrOldFormat = outcome.Refused("transactions and counters need every manager and store server to run v0.7.0; see `placewell status`")
+	ErrOldFormat = outcome.Refused("transactions, counters and tasks need every manager and store server to run v0.7.0; see `placewell status`")
 )
 
 // A Txn names a transaction. It is a plain value, so any process that is given it can act for the transaction.

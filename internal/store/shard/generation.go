@@ -13,6 +13,7 @@ import (
 // Reads apply it to the records, so a new generation rewrites none.
 type generation struct {
 	number uint64
+	began  kv.Instant
 	// lineage is the engine's, as the shard last accepted it, or 0. In any other the shard is stopped.
 	lineage uint64
 	// stopped is set if the rows were found to have gone back within their lineage.
@@ -64,8 +65,8 @@ func (g *generation) parse(b []byte) error {
 	g.lineage, g.revision = in.Uint(), in.Uint()
 	g.losses.renumberedTo, g.losses.trimmedTo = in.Uint(), in.Uint()
 	stopped := in.Uint() != 0
-	var untold, unconfirmed, hasShards, hasGaps, hasNumber bool
-	in.Flags(&untold, &unconfirmed, &hasShards, &hasGaps, &hasNumber)
+	var untold, unconfirmed, hasShards, hasGaps, hasNumber, hasBegan bool
+	in.Flags(&untold, &unconfirmed, &hasShards, &hasGaps, &hasNumber, &hasBegan)
 	g.stopped = stopped || untold || unconfirmed
 	if hasShards {
 		g.shards = in.Int(kv.MaxShards)
@@ -78,6 +79,9 @@ func (g *generation) parse(b []byte) error {
 	if hasNumber {
 		g.number = in.Uint()
 	}
+	if hasBegan {
+		g.began = kv.Instant(in.Uint())
+	}
 	for in.More() {
 		in.Uint() // v0.6.0 listed the losses that the shard had heard of.
 	}
@@ -87,7 +91,7 @@ func (g *generation) parse(b []byte) error {
 func (b *Batch) saveGeneration() {
 	g := &b.generation
 	row := field.AppendUints(nil, g.lineage, g.revision, g.losses.renumberedTo, g.losses.trimmedTo, field.Flags(g.stopped))
-	row = field.AppendUints(row, field.Flags(false, false, g.shards != 0, len(g.losses.gaps) > 0, g.number != 0))
+	row = field.AppendUints(row, field.Flags(false, false, g.shards != 0, len(g.losses.gaps) > 0, g.number != 0, g.began != 0))
 	if g.shards != 0 {
 		row = field.AppendUints(row, uint64(g.shards))
 	}
@@ -99,6 +103,9 @@ func (b *Batch) saveGeneration() {
 	}
 	if g.number != 0 {
 		row = field.AppendUints(row, g.number)
+	}
+	if g.began != 0 {
+		row = field.AppendUints(row, uint64(g.began))
 	}
 	b.set(generationKey, row)
 }
@@ -129,19 +136,19 @@ func (b *Batch) Begin(next kv.Generation) (serves bool, _ error) {
 	case b.Stopped() && !next.Resume, b.Settings().Predates(next.Map):
 		return false, nil
 	}
-	b.enter(next.Number, next.Map)
+	b.enter(next)
 	return true, nil
 }
 
-func (b *Batch) enter(number uint64, shards *kv.Map) {
+func (b *Batch) enter(next kv.Generation) {
 	b.counted = uncounted // The clock that paces the revisions may have gone back with the rows.
-	b.generation = generation{number: number, lineage: b.reading.Lineage, revision: b.nextID()}
+	b.generation = generation{number: next.Number, began: next.Began, lineage: b.reading.Lineage, revision: b.nextID()}
 	// The generation voids a move's copy, so slots that were released may have long to wait for their grant.
 	b.settings.owned, b.settings.leaving = b.settings.owned.with(b.settings.leaving), kv.Span{}
-	b.settings.barred = b.settings.owned.without(shards.Spans(b.settings.index)...)
+	b.settings.barred = b.settings.owned.without(next.Map.Spans(b.settings.index)...)
 	b.settings.out = outgoing{granted: b.settings.out.granted}
 	b.head.format = kv.RowFormat
-	b.settings.floor = max(b.settings.floor, number)
+	b.settings.floor = max(b.settings.floor, next.Number)
 	b.saveGeneration()
 	b.saveSettings()
 	b.keepOrigin()

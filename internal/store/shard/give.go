@@ -55,7 +55,7 @@ func (v *View) Giving() bool { return v.settings.giving && v.head.format >= gene
 // Move returns the move that the shard is making, whose ID is 0 if there is none.
 func (v *View) Move() kv.Move {
 	s := &v.settings
-	return kv.Move{Giver: s.index, Layout: s.shards.Layout(), Span: s.moving(), Generation: v.generation.number, ID: s.out.id}
+	return kv.Move{Giver: s.index, Layout: s.shards.Layout(), Span: s.moving(), Generation: v.generation.number, Began: v.generation.began, ID: s.out.id}
 }
 
 // BeginMove starts to move the lowest slots that belong to another shard, unless some are moving already.

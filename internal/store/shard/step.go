@@ -15,7 +15,7 @@ func (v *View) fetchForSteps(requests []*kv.Request) {
 	}
 	for _, r := range requests {
 		step := r.Step
-		if step == nil {
+		if step == nil || step.OnQueue() {
 			continue
 		}
 		if step.Kind == kv.StepBegin {
@@ -70,6 +70,12 @@ func (b *Batch) step(r *kv.Request, s *session) (answer kv.Answer) {
 		return b.takeOrGive(r.Key, step)
 	case kv.StepCommit, kv.StepDiscard:
 		return b.commit(step, s)
+	case kv.StepEnqueue:
+		return b.write(r, s)
+	case kv.StepClaim:
+		return b.claimQueue(r)
+	case kv.StepRename:
+		return b.rename(r)
 	case kv.StepAbort:
 		b.abort(step)
 	case kv.StepAsk:

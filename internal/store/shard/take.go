@@ -56,7 +56,7 @@ func (b *Batch) Expect(move kv.Move) (kv.Progress, error) {
 		return kv.Progress{}, fmt.Errorf("the slots %v are not moving to shard %d", move.Span, s.index+1)
 	case move.Generation > b.generation.number:
 		// A shard that is added learns of the generation from its givers.
-		b.enter(move.Generation, s.shards)
+		b.enter(kv.Generation{Number: move.Generation, Began: move.Began, Map: s.shards})
 	}
 	if in.compare(move) < 0 {
 		in = incoming{generation: move.Generation, id: move.ID}

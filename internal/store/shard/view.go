@@ -150,6 +150,9 @@ func (v *View) Get(r *kv.Request) kv.Answer {
 	if !v.serves(r.Key.Slot()) {
 		return v.elsewhere(r.Epoch)
 	}
+	if r.Step != nil && r.Step.Kind == kv.StepReadQueue {
+		return v.readQueue(r)
+	}
 	if r.Step != nil && r.Step.Kind != kv.StepGet {
 		return v.readStep(r.Key, r.Step)
 	}

@@ -1,0 +1,154 @@
+package kv
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/placewell/placewell/internal/base/field"
+	"github.com/placewell/placewell/internal/base/outcome"
+)
+
+// A queue is the records of one slot of a pinned space, in order of name. Its steps read a range of them, and
+// rename them atomically. They never wait for a scan's turn. Package queue gives the names their meaning.
+
+// The most records that one step reads, and that one claims.
+const (
+	MaxQueueRead = 1024
+	MaxClaim     = 256
+)
+
+// A QueueRange is the first records, at most Limit, with From <= name < To. The names leave out the slot.
+type QueueRange struct {
+	From, To string
+	Limit    int
+	// EverySlot makes a read give the range of each slot that the shard serves, and Values makes it give more than names.
+	EverySlot, Values bool
+	// Prefix replaces as many bytes at the front of each name that is claimed.
+	Prefix string
+}
+
+// Append appends the encoding of r.
+func (r QueueRange) Append(buf []byte) []byte {
+	buf = field.AppendBytes(field.AppendBytes(field.AppendBytes(buf, r.From), r.To), r.Prefix)
+	return field.AppendUints(buf, uint64(r.Limit), field.Flags(r.EverySlot, r.Values))
+}
+
+// ParseQueueRange reverses Append.
+func ParseQueueRange(b []byte) (QueueRange, error) {
+	in := field.Read(b)
+	r := QueueRange{From: string(in.Bytes()), To: string(in.Bytes()), Prefix: string(in.Bytes()), Limit: in.Int(MaxQueueRead)}
+	in.Flags(&r.EverySlot, &r.Values)
+	return r, in.End()
+}
+
+// A QueuePage is what a read has found, and the state of the shard in which it did.
+type QueuePage struct {
+	Instant Instant
+	// Generation and Began are the Number and Began of the shard's.
+	Generation uint64
+	Began      Instant
+	// Page has fewer records than were asked for if their values are large. Its Next has only the space.
+	Page
+}
+
+// Append appends the encoding of p.
+func (p *QueuePage) Append(buf []byte) []byte {
+	return p.Page.Append(field.AppendUints(buf, uint64(p.Instant), p.Generation, uint64(p.Began)))
+}
+
+// ReadQueue reads a range as Peek does, without waiting for transactions.
+func ReadQueue(ctx context.Context, s Store, space string, slot int, r QueueRange) (page QueuePage, _ error) {
+	answer, err := s.Step(ctx, Write{Key: Pin(space, slot, ""), Value: r.Append(nil)}, Step{Kind: StepReadQueue})
+	if err != nil {
+		return page, err
+	}
+	in := field.Read(answer.Value)
+	page.Instant, page.Generation, page.Began = Instant(in.Uint()), in.Uint(), Instant(in.Uint())
+	if err := page.Parse(in.Rest()); err != nil {
+		return page, outcome.Refused("store: reading a queue: %w", err)
+	}
+	return page, nil
+}
+
+// Enqueue writes a new record. Unlike a Swap, it is refused by a shard whose format has no pinned spaces.
+func Enqueue(ctx context.Context, s Store, by Writer, key Key, value []byte) error {
+	w := by.write(key)
+	w.Always, w.Value = true, value
+	_, err := s.Step(ctx, w, Step{Kind: StepEnqueue})
+	return err
+}
+
+// ClaimQueue gives r.Prefix to the records of a range that no transaction has locked, and returns how many those were.
+// A caller whose prefix is its own reads that to learn which, and so it can also after an unknown outcome.
+func ClaimQueue(ctx context.Context, s Store, by Writer, space string, slot int, r QueueRange) (int, error) {
+	w := by.write(Pin(space, slot, ""))
+	w.Value = r.Append(nil)
+	answer, err := s.Step(ctx, w, Step{Kind: StepClaim})
+	return int(answer.Revision), err
+}
+
+// Rename replaces the record from by another in its slot. It reports whether from had a record, and otherwise does nothing.
+func Rename(ctx context.Context, s Store, by Writer, from, to Key, value []byte) (bool, error) {
+	_, found, err := won(s.Step(ctx, by.write(from), Step{Kind: StepRename, Writes: []Write{{Key: to, Value: value}}}))
+	return found, err
+}
+
+// OnQueue reports whether s is one of the steps of a queue.
+func (s *Step) OnQueue() bool {
+	return s.Kind == StepReadQueue || s.Kind == StepEnqueue || s.Kind == StepClaim || s.Kind == StepRename
+}
+
+func (s *Step) validateOnQueue(w *Write) error {
+	valid := w.Key.Pinned() && w.Expiry == Expiry{} && !w.Queue && !w.Guess
+	var err error
+	switch s.Kind {
+	case StepReadQueue, StepClaim:
+		r, malformed := ParseQueueRange(w.Value)
+		valid = valid && malformed == nil && r.Limit > 0 && len(r.Prefix) <= MaxName-pinSize
+	case StepRename:
+		valid = valid && len(s.Writes) == 1 && s.Writes[0].Key.Space == w.Key.Space && s.Writes[0].Key.Slot() == w.Key.Slot()
+		if valid {
+			err = s.Writes[0].Validate()
+		}
+	}
+	if !valid {
+		return fmt.Errorf("%w: a malformed step on a queue of %s", ErrInvalid, w.Key.Space)
+	}
+	return cmp.Or(err, w.Validate())
+}
+
+// HomeSlot returns the first slot of the shard that owns the given one. The map may be nil.
+func (m *Map) HomeSlot(slot int) (home int) {
+	if m == nil {
+		return 0
+	}
+	owner := m.Owner(slot)
+	for _, run := range m.runs() {
+		if run.Owner == owner {
+			break
+		}
+		home = run.To
+	}
+	return home
+}
+
+// Probes returns some slots, such that each shard which holds any slot holds one of them. The map may be nil.
+// A run moves from its first slot to its last, so those two find both ends of a move.
+func (m *Map) Probes() (slots []int) {
+	if m == nil {
+		return []int{0}
+	}
+	var found [MaxShards]bool
+	from := 0
+	for _, run := range m.runs() {
+		switch {
+		case m.Moving && run.Giver != run.Owner:
+			slots = append(slots, from, run.To-1)
+		case !found[run.Owner]:
+			slots, found[run.Owner] = append(slots, from), true
+		}
+		from = run.To
+	}
+	return slots
+}

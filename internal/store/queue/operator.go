@@ -1,0 +1,155 @@
+package queue
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// A Count is a number of tasks. It stops at maxCount, since counting reads them.
+type Count int
+
+const maxCount = 10_000
+
+func (n Count) String() string {
+	if n >= maxCount {
+		return strconv.Itoa(maxCount) + "+"
+	}
+	return strconv.Itoa(int(n))
+}
+
+// A Backlog describes the stored tasks of one kind.
+type Backlog struct {
+	Kind string `json:"kind"`
+	// Waiting leaves out those that are Due.
+	Waiting Count `json:"waiting"`
+	Due     Count `json:"due"`
+	Running Count `json:"running"`
+	Failed  Count `json:"failed"`
+	Held    Count `json:"held"`
+	// LateSeconds is how long the first of the due tasks has been due.
+	LateSeconds float64 `json:"late_seconds"`
+}
+
+// Late is LateSeconds, in whole seconds.
+func (b Backlog) Late() time.Duration { return time.Duration(b.LateSeconds) * time.Second }
+
+// IsLate reports whether the tasks are so late that an operator should know.
+func (b Backlog) IsLate() bool { return b.Late() >= time.Minute }
+
+// AllHeads is Heads for the whole store.
+func AllHeads(ctx context.Context, store kv.Store, space string, state State) (heads []Task, _ error) {
+	for _, probe := range store.Map().Probes() {
+		page, err := Heads(ctx, store, space, probe, state, 0)
+		if err != nil {
+			return nil, err
+		}
+		heads = append(heads, page.Tasks...)
+	}
+	slices.SortFunc(heads, func(a, b Task) int { return cmp.Compare(a.Slot, b.Slot) })
+	return slices.CompactFunc(heads, func(a, b Task) bool { return a.Slot == b.Slot }), nil
+}
+
+// each visits the tasks in a range of one state, beginning with the slot that has the earliest.
+func each(ctx context.Context, store kv.Store, kind string, state State, r kv.QueueRange, visit func(Task) bool) error {
+	heads, err := AllHeads(ctx, store, SpacePrefix+kind, state)
+	slices.SortFunc(heads, func(a, b Task) int { return cmp.Compare(a.Time, b.Time) })
+	for more := true; len(heads) > 0 && more && err == nil; heads = heads[1:] {
+		rest := r
+		rest.From = max(r.From, heads[0].front())
+		err = walk(ctx, store, &heads[0], rest, func(t Task) bool {
+			more = visit(t)
+			return more
+		})
+	}
+	return err
+}
+
+// Survey counts the tasks of a kind.
+func Survey(ctx context.Context, store kv.Store, kind string, today time.Time) (Backlog, error) {
+	b, now := Backlog{Kind: kind}, kv.InstantOf(today)
+	count := func(n *Count, state State, r kv.QueueRange) error {
+		return each(ctx, store, kind, state, r, func(t Task) bool {
+			if state == Waiting {
+				b.LateSeconds = max(b.LateSeconds, today.Sub(t.Time.Time()).Seconds())
+			}
+			*n++
+			return *n < maxCount
+		})
+	}
+	err := cmp.Or(
+		count(&b.Due, Waiting, until(Waiting, now)),
+		count(&b.Waiting, Waiting, kv.QueueRange{From: at(Waiting, now+1), To: at(Waiting, never)}),
+		count(&b.Running, Running, until(Running, never)),
+		count(&b.Failed, Failed, until(Failed, never)),
+		count(&b.Held, Held, until(Held, never)),
+	)
+	return b, err
+}
+
+// A Selection is the tasks of a kind and state that have one of some IDs, or all of them if there are no IDs.
+type Selection struct {
+	Kind  string
+	State State
+	IDs   []string
+}
+
+// Each visits the selected tasks, slot by slot, until visit returns false.
+func (s Selection) Each(ctx context.Context, store kv.Store, visit func(Task) bool) error {
+	all := until(s.State, never)
+	all.Values = true
+	return each(ctx, store, s.Kind, s.State, all, func(t Task) bool {
+		return len(s.IDs) > 0 && !slices.Contains(s.IDs, t.ID) || visit(t)
+	})
+}
+
+// Drop deletes the selected tasks, and returns how many it found.
+func (s Selection) Drop(ctx context.Context, store kv.Store) (int, error) {
+	return s.apply(ctx, store, func(t Task) (bool, error) {
+		_, found, err := store.Swap(ctx, kv.Write{Key: t.Key(), If: t.Revision, Delete: true})
+		return found, err
+	})
+}
+
+// Retry makes the selected tasks due, as if the given version had just sent them with their old IDs. It returns how many it found.
+func (s Selection) Retry(ctx context.Context, store kv.Store, version uint64) (int, error) {
+	shard, err := Look(ctx, store, 0)
+	if err != nil {
+		return 0, err
+	}
+	now := max(shard.Instant, shard.began) + 1
+	return s.apply(ctx, store, func(t Task) (bool, error) {
+		if t.Sent == now {
+			return false, nil // This call has retried it, and it has failed again already.
+		}
+		again := t
+		again.State, again.Time, again.Sent = Waiting, now, now
+		again.Version, again.Attempts = version, 0
+		return Change(ctx, store, version, &t, &again)
+	})
+}
+
+func (s Selection) apply(ctx context.Context, store kv.Store, change func(Task) (found bool, _ error)) (int, error) {
+	var changed atomic.Int64
+	writes, unfailed := errgroup.WithContext(ctx)
+	writes.SetLimit(kv.MaxClaim)
+	err := s.Each(ctx, store, func(t Task) bool {
+		writes.Go(func() error {
+			found, err := change(t)
+			if found {
+				changed.Add(1)
+			}
+			return err
+		})
+		return unfailed.Err() == nil
+	})
+	err = cmp.Or(writes.Wait(), err, ctx.Err())
+	return int(changed.Load()), err
+}

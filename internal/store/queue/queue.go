@@ -1,0 +1,122 @@
+package queue
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+
+	"github.com/placewell/placewell/internal/base/field"
+	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// resumedKey has the date of the last generation whose restored tasks the operator has let run.
+var resumedKey = kv.Key{Space: "/tasks", Name: "resumed"}
+
+// A Page is some tasks, with the state of the shard that gave them.
+type Page struct {
+	Tasks []Task
+	// Instant is by a clock that most of the shard's servers have reached.
+	Instant    kv.Instant
+	generation uint64
+	began      kv.Instant
+}
+
+// Restored reports whether t is older than the store's generation. The write that ended it may then have been lost.
+func (p *Page) Restored(t *Task) bool { return t.Version < p.generation || t.Sent < p.began }
+
+// Resumed reports whether the operator has let the restored tasks run.
+func (p *Page) Resumed(ctx context.Context, store kv.Store) (bool, error) {
+	record, err := store.Get(ctx, resumedKey)
+	in := field.Read(record.Value)
+	return record.Revision != 0 && kv.Instant(in.Uint()) == p.began, err
+}
+
+// Resume lets the restored tasks run, until the store next goes back.
+func Resume(ctx context.Context, store kv.Store) error {
+	page, err := Look(ctx, store, 0)
+	if err == nil {
+		_, _, err = store.Swap(ctx, kv.Write{Key: resumedKey, Always: true, Value: field.AppendUints(nil, uint64(page.began))})
+	}
+	return err
+}
+
+func read(ctx context.Context, store kv.Store, space string, slot int, r kv.QueueRange) (Page, error) {
+	found, err := kv.ReadQueue(ctx, store, space, slot, r)
+	page := Page{make([]Task, len(found.Entries)), found.Instant, found.Generation, found.Began}
+	for i := 0; i < len(found.Entries) && err == nil; i++ {
+		page.Tasks[i], err = parse(found.Key(found.Entries[i]), found.Entries[i].Record)
+	}
+	if err != nil {
+		return Page{}, err
+	}
+	return page, nil
+}
+
+// Heads returns, for each slot of the shard that holds probe, the first task in a state whose time is at least since.
+// They have no arguments.
+func Heads(ctx context.Context, store kv.Store, space string, probe int, state State, since kv.Instant) (Page, error) {
+	return read(ctx, store, space, probe, kv.QueueRange{From: at(state, since), To: at(state, never), Limit: 1, EverySlot: true})
+}
+
+// Look returns a page with no tasks, from the shard that holds a slot.
+func Look(ctx context.Context, store kv.Store, slot int) (Page, error) {
+	return read(ctx, store, SpacePrefix, slot, kv.QueueRange{Limit: 1})
+}
+
+// walk visits the tasks of a range of head's slot, until visit returns false.
+func walk(ctx context.Context, store kv.Store, head *Task, r kv.QueueRange, visit func(Task) bool) error {
+	r.Limit = kv.MaxQueueRead
+	for {
+		page, err := read(ctx, store, head.Space, head.Slot, r)
+		if len(page.Tasks) == 0 {
+			return err
+		}
+		for _, t := range page.Tasks {
+			if !visit(t) {
+				return nil
+			}
+		}
+		r.From = page.Tasks[len(page.Tasks)-1].Key().Name[2:] + "\x00"
+	}
+}
+
+// A Claim asks for at most Limit tasks, from Head on in its slot and state, whose time is at most Now.
+type Claim struct {
+	Head    Task
+	Now     kv.Instant
+	Limit   int
+	Version uint64
+	// Until is when their attempts count as lost.
+	Until kv.Instant
+}
+
+// Take makes the claim, and returns the tasks that are now Running for the caller alone, even beside an error.
+// Any that it has claimed and cannot read are left until they count as lost.
+func (c Claim) Take(ctx context.Context, store kv.Store) (tasks []Task, _ error) {
+	front := (&Task{State: Running, Time: c.Until, Claim: rand.Uint64()}).front()
+	wanted := kv.QueueRange{From: c.Head.front(), To: at(c.Head.State, c.Now+1), Limit: min(c.Limit, kv.MaxClaim), Prefix: front}
+	count, err := kv.ClaimQueue(ctx, store, kv.Writer{Version: c.Version}, c.Head.Space, c.Head.Slot, wanted)
+	if errors.Is(err, outcome.ErrUnknown) {
+		count = wanted.Limit
+	}
+	if count == 0 {
+		return nil, err
+	}
+	err = walk(ctx, store, &c.Head, kv.QueueRange{From: front, To: front + "\xff", Values: true}, func(t Task) bool {
+		tasks = append(tasks, t)
+		return len(tasks) < count
+	})
+	return tasks, err
+}
+
+// Change replaces a task's record, and reports whether it was still there. Version is the writer's.
+func Change(ctx context.Context, store kv.Store, version uint64, from, to *Task) (bool, error) {
+	return kv.Rename(ctx, store, kv.Writer{Version: version}, from.Key(), to.Key(), to.Value)
+}
+
+// Delete deletes a task's record, if it is still there. No version is too old for that.
+func Delete(ctx context.Context, store kv.Store, t *Task) error {
+	_, _, err := store.Swap(ctx, kv.Write{Key: t.Key(), Always: true, Delete: true})
+	return err
+}

@@ -1,0 +1,98 @@
+package shard
+
+import "github.com/placewell/placewell/internal/store/kv"
+
+// readQueue answers kv.StepReadQueue.
+func (v *View) readQueue(r *kv.Request) kv.Answer {
+	wanted, _ := kv.ParseQueueRange(r.Value) // The request has been validated.
+	space := r.Key.Space
+	page := kv.QueuePage{Instant: v.head.instant, Generation: v.generation.number, Began: v.generation.began}
+	page.Next.From.Space = space
+	read := func(slot int) {
+		left, size := wanted.Limit, 0
+		v.walkQueue(space, slot, wanted, func(key kv.Key, s stored) bool {
+			e := kv.Entry{Name: key.Name, Record: kv.Record{Revision: s.revision}}
+			if wanted.Values {
+				e.Value = s.value
+			}
+			page.Entries = append(page.Entries, e)
+			left, size = left-1, size+len(e.Value)
+			return left > 0 && size < pageBytes
+		})
+	}
+	if wanted.EverySlot {
+		v.eachQueue(space, wanted.From, read)
+	} else {
+		read(r.Key.Slot())
+	}
+	return kv.Answer{Record: kv.Record{Value: page.Append(nil)}}
+}
+
+// eachQueue visits at least those served slots of a space that have a name at or above from. It seeks once for each.
+func (v *View) eachQueue(space, from string, visit func(slot int)) {
+	for slot := v.settings.owned[0].From; slot < kv.Slots; slot++ {
+		rows := v.scan(recordKey(kv.Pin(space, slot, from)), position(space, kv.Slots, ""), 1)
+		if len(rows) == 0 {
+			return
+		}
+		slot = slotOf(rows[0].Key)
+		if v.serves(slot) {
+			visit(slot)
+		}
+	}
+}
+
+// walkQueue visits the records of a range until visit returns false. It heeds what the batch has done to them, but shows none that it has added.
+func (v *View) walkQueue(space string, slot int, r kv.QueueRange, visit func(kv.Key, stored) bool) {
+	for from, to := recordKey(kv.Pin(space, slot, r.From)), recordKey(kv.Pin(space, slot, r.To)); from < to; {
+		rows, size := v.scan(from, to, r.Limit), 0
+		for _, row := range rows {
+			from, size = row.Key+"\x00", size+len(row.Value)
+			if changed, has := v.rows[row.Key]; has {
+				row.Value = changed
+			}
+			var s stored
+			key, err := splitKey(row.Key)
+			v.check(row.Key, err)
+			v.check(row.Key, s.parse(row.Value))
+			if s.revision != 0 && !visit(key, s) {
+				return
+			}
+		}
+		if len(rows) < r.Limit && size < pageBytes {
+			return
+		}
+	}
+}
+
+// claimQueue answers kv.StepClaim. The count is the answer's revision, which the client's session remembers.
+func (b *Batch) claimQueue(r *kv.Request) (answer kv.Answer) {
+	wanted, _ := kv.ParseQueueRange(r.Value) // The request has been validated.
+	front, size := kv.Pin(r.Key.Space, r.Key.Slot(), wanted.Prefix), 0
+	b.walkQueue(front.Space, front.Slot(), wanted, func(key kv.Key, s stored) bool {
+		if s.intent == nil && len(key.Name) >= len(front.Name) {
+			b.moveRecord(key, kv.Key{Space: key.Space, Name: front.Name + key.Name[len(front.Name):]}, s.value)
+			answer.Revision++
+			size += 2*len(key.Name) + len(s.value)
+		}
+		return int(answer.Revision) < min(wanted.Limit, kv.MaxClaim) && size < pageBytes
+	})
+	return answer
+}
+
+// rename answers kv.StepRename. Like a claim, it is not refused for a full disk, since a queue shrinks only through them.
+func (b *Batch) rename(r *kv.Request) kv.Answer {
+	switch old := b.stored(recordKey(r.Key)); {
+	case old.intent != nil:
+		return kv.Answer{Status: kv.Blocked}
+	case old.revision == 0:
+		return kv.Answer{Status: kv.Lost}
+	}
+	b.moveRecord(r.Key, r.Step.Writes[0].Key, r.Step.Writes[0].Value)
+	return kv.Answer{}
+}
+
+func (b *Batch) moveRecord(from, to kv.Key, value []byte) {
+	b.set(recordKey(from), nil)
+	b.put(recordKey(to), stored{}, kv.Record{Revision: b.nextID(), Value: value}, kv.Expiry{})
+}
