@@ -27,7 +27,7 @@ const (
 	leastDebt, mostDebt = 500 * time.Microsecond, 100 * time.Millisecond
 	// mostCredit is kept for work that has overslept its rest.
 	mostCredit = 500 * time.Microsecond
-	// Work that waits for idle CPU could starve on a machine that has under leastIdle to spare.
+	// A machine with under leastIdle left over counts as full.
 	leastIdle = 0.05
 	// Work counts as slowed for slowedHold after it has had to rest on under slowShare of the machine.
 	slowShare, slowedHold = 0.5, 5 * time.Second
@@ -106,13 +106,14 @@ func (b *Budget) State() (slowed, overloaded bool) {
 	return b.settled.Sub(b.slowedAt) < slowedHold, b.policy.overloadedFor > 0
 }
 
-// IdleSuffices reports whether there are requests to protect, and work could use all of its
-// allowance in the time that they and other programs leave idle.
+// IdleSuffices reports whether there are requests to protect, and CPU is left over once they,
+// other programs and the work itself have had theirs. Otherwise work that waited for idle CPU could starve.
 func (b *Budget) IdleSuffices() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.settle()
-	return b.policy.quietFor < quietTime && b.policy.spare() >= leastIdle && !b.urgent.Load()
+	leftOver := b.policy.spare() - b.policy.working/b.policy.cores
+	return b.policy.quietFor < quietTime && leftOver >= leastIdle && !b.urgent.Load()
 }
 
 func (b *Budget) settle() {

@@ -170,3 +170,20 @@ func TestWorkGetsTheCPUThatTheBalancerFrees(t *testing.T) {
 		expect(t, "when its peers have no room", m.work(1, time.Minute), 0.025)
 	})
 }
+
+func TestIdleCPUDoesNotSufficeForWorkThatUsesItUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(0.8, 20*time.Millisecond)
+		m.work(1, 10*time.Second)
+		paced := m.IdleSuffices()
+		// An owner of keys shakes hands with a whole fleet, and cannot rest.
+		for range 100 {
+			time.Sleep(100 * time.Millisecond)
+			m.worked += 20 * time.Millisecond
+			m.Spend(20 * time.Millisecond)
+		}
+		if unpaced := m.IdleSuffices(); !paced || unpaced {
+			t.Errorf("idle CPU suffices for paced work: %v, and for work that fills the machine: %v", paced, unpaced)
+		}
+	})
+}
