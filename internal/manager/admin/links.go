@@ -125,16 +125,30 @@ func (l *links) reachesMost(ctx context.Context, managers []string) bool {
 
 func open(conn *rpc.Conn) bool { return conn != nil && conn.Err() == nil }
 
-// standBy opens a connection to every manager, one at a time, until ctx ends. Idle,
-// they send nothing, and a new leader then has no handshakes between it and the leases.
+// standBy opens a connection to every manager, one at a time, until ctx ends. A new leader
+// then has no handshakes between it and the leases.
+//
+// It also pings them in turn. Requests are held while a follower answers the countdown to a cut,
+// so that must not be the call that finds it dead, or that waits for a forgotten path to be resolved.
 func (l *links) standBy(ctx context.Context) {
-	for sleep.For(ctx, rand.N(standbyGap)) {
-		missing := slices.DeleteFunc(slices.Clone(l.Managers()), func(address string) bool { return l.held(address) != nil })
+	for turn := 0; sleep.For(ctx, rand.N(standbyGap)); turn++ {
+		managers := l.Managers()
+		missing := slices.DeleteFunc(slices.Clone(managers), func(address string) bool { return l.held(address) != nil })
 		if len(missing) > 0 {
 			limited, cancel := context.WithTimeout(ctx, probeTimeout)
 			_, _ = l.get(limited, missing[rand.N(len(missing))]) // a later turn tries again
 			cancel()
 		}
+		if len(managers) > 0 {
+			go l.ping(ctx, managers[turn%len(managers)])
+		}
+	}
+}
+
+// ping lets the connection to a manager, if there is one, find out whether it is answered.
+func (l *links) ping(ctx context.Context, address string) {
+	if conn := l.held(address); conn != nil {
+		_, _ = opPing.Call(ctx, conn, struct{}{})
 	}
 }
 
