@@ -97,7 +97,7 @@ func Check[T any](check func(T, context.Context) error) Option {
 // the replica stops, and when the machine's lease lapses. Work that returns an
 // error or panics is started again after a pause, as is work that a lapse ended.
 func Background[T any](work func(T, context.Context) error) Option {
-	return task("", work)
+	return background("", work)
 }
 
 // Job is Background on one replica in the whole cluster, across versions. If
@@ -107,14 +107,14 @@ func Job[T any](name string, work func(T, context.Context) error) Option {
 	if name == "" {
 		return Option{func(m *decl.Module) { m.Problemf("a job needs a name") }}
 	}
-	return task(name, work)
+	return background(name, work)
 }
 
-func task[T any](job string, work func(T, context.Context) error) Option {
+func background[T any](job string, work func(T, context.Context) error) Option {
 	return Option{func(m *decl.Module) {
 		decl.Expect[T](m, "its background work")
 		m.Owns(work)
 		run := func(ctx context.Context, impl any) error { return work(impl.(T), ctx) }
-		m.Tasks = append(m.Tasks, decl.Task{Job: job, Run: run})
+		m.Background = append(m.Background, decl.Background{Job: job, Run: run})
 	}}
 }

@@ -56,8 +56,8 @@ func KeyParamOf[A, R any](method Contract[A, R], name string) RouteOption {
 	return RouteOption{func(r *decl.Route) { r.KeyParam, r.KeyMethod, r.HasKeyMethod = name, method.method, true }}
 }
 
-// Timeout bounds a request, streams included. An old version may have to wait
-// this long before it can exit.
+// Timeout bounds a request, streams included, or an attempt at a task. An old version
+// may have to wait this long before it can exit.
 func Timeout(d time.Duration) RouteOption {
 	return RouteOption{func(r *decl.Route) { r.Timeout = d }}
 }
@@ -69,7 +69,7 @@ func Timeout(d time.Duration) RouteOption {
 // The answer to a request with an idempotency key is stored by the write that commits. So after a
 // crash its retry gets either that answer or the outcome "aborted", which means that nothing was
 // written. The response is sent whole once the transaction is decided: its body may have 256 KiB,
-// Flush does nothing, and Hijack fails.
+// Flush does nothing, and Hijack fails. BindTask takes it too.
 func Atomic() RouteOption {
 	return RouteOption{func(r *decl.Route) { r.Atomic = true }}
 }

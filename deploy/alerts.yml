@@ -27,6 +27,11 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations: {summary: "The machines cannot meet the program's constraints. Run `placewell status`."}
+      - alert: PlacewellTasksLate
+        expr: placewell_task_late_seconds > 60
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Tasks of the kind {{ $labels.task }} are overdue. Run `placewell status`."}
       - alert: PlacewellBackupOld
         expr: placewell_backup_age_seconds > 60 and placewell_backup_problem == 1 or placewell_backup_age_seconds > 6 * 3600
         for: 5m

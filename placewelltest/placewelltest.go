@@ -17,12 +17,15 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/placewell/placewell"
 	"github.com/placewell/placewell/internal/agent"
 	"github.com/placewell/placewell/internal/agent/decl"
 	"github.com/placewell/placewell/internal/agent/onebox"
 	"github.com/placewell/placewell/internal/agent/settings"
+	"github.com/placewell/placewell/internal/agent/task"
+	"github.com/placewell/placewell/internal/store/memory"
 )
 
 // Config describes the program under test.
@@ -59,10 +62,20 @@ type Program struct {
 	t      testing.TB
 	ctx    context.Context
 	faults *faults
+	store  *memory.Store
+	tasks  []*task.Kind
+	driver task.Driver
 }
 
 // Context returns a context in which the test can call methods and use tables.
 func (p *Program) Context() context.Context { return p.ctx }
+
+// RunTasks lets the given time pass for tasks, without waiting for it. It runs those that fall due meanwhile in order
+// of time, with their retries and the tasks that they send, and returns once none is due or running. The error has the
+// causes of those that have given up since the last call. Tasks also run by themselves, and time.Now does not change.
+func (p *Program) RunTasks(within time.Duration) error {
+	return p.driver.Advance(p.t.Context(), p.store, p.tasks, within)
+}
 
 // Run runs body as a subtest under each Layout, each time with a new program.
 func Run(t *testing.T, config Config, body func(*testing.T, *Program)) {
@@ -93,9 +106,12 @@ func Start(t testing.TB, layout Layout, config Config) *Program {
 	if err != nil {
 		t.Fatal(err)
 	}
-	p := &Program{t: t, faults: newFaults(program.Description.Methods, config.Seed)}
+	p := &Program{t: t, faults: newFaults(program.Description.Methods, config.Seed), store: memory.New()}
+	for _, m := range program.Modules {
+		p.tasks = append(p.tasks, m.Tasks...)
+	}
 	box, err := onebox.Start(t.Context(), onebox.Config{
-		Program: program, Settings: values, Intercept: p.faults.intercept,
+		Program: program, Settings: values, Intercept: p.faults.intercept, Store: p.store, TaskDriver: &p.driver,
 		Divert:     &agent.Diversion{Armed: &p.faults.armed, Wants: p.faults.divert},
 		Undeclared: failer(t),
 	}, first)

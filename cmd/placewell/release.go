@@ -154,7 +154,7 @@ func (o operator) nameRollout(ctx context.Context, d *admin.Deploy, p program, b
 func rolloutFlags(cmd *cobra.Command) *admin.Deploy {
 	d := new(admin.Deploy)
 	flags := cmd.Flags()
-	flags.BoolVar(&d.AllowBreaking, "allow-breaking", false, "allow a change of schema that cannot be converted back")
+	flags.BoolVar(&d.AllowBreaking, "allow-breaking", false, "allow a change of schema that cannot be converted back, or a build that lacks a kind of stored task")
 	flags.BoolVar(&d.DryRun, "dry-run", false, "check the binary, settings, tables and placement, and start nothing")
 	flags.StringVar(&d.ID, "id", "", "a `name` for this rollout; giving it again follows the first instead of starting another")
 	flags.DurationVar(&d.Patience, "patience", rollout.DefaultPatience, "how long the new version may take to be ready")

@@ -32,6 +32,7 @@ func statusCommand() *cobra.Command {
 		showMachines(out, s.Machines, *everyMachine || len(s.Machines) <= shortList)
 		showPlacement(out, s.Status)
 		showRoutes(out, s.Routes)
+		showBacklogs(out, s.Tasks)
 		showRollouts(out, s.Rollouts[max(0, len(s.Rollouts)-3):])
 	})
 }

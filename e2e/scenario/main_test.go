@@ -43,11 +43,12 @@ func buildAndEnter() error {
 		return err
 	}
 	defer release()
-	const unruly, moody = "./testdata/unruly", "./testdata/moody"
+	const unruly, moody, errands = "./testdata/unruly", "./testdata/moody", "./testdata/errands"
 	for name, pkg := range map[string]string{
 		"placewell": "./cmd/placewell", "old": unruly, "both": unruly, "new": unruly, "sickly": "./testdata/sickly", "bulky": "./testdata/bulky",
 		"nophone": unruly, "rebuilt": unruly, "moody": moody, "renamed": moody, "moved": moody, "resumable": moody, "split": moody,
 		"carrier": "./testdata/carrier", "expiring": unruly,
+		"errands": errands, "converted": errands, "swept": errands, "taskless": errands,
 	} {
 		build := exec.Command("go", "build", "-ldflags=-w -X main.shape="+name, "-o", filepath.Join(dir, name), pkg)
 		if name == "placewell" {

@@ -62,3 +62,33 @@ func book(t *testing.T, p *placewelltest.Program) int {
 		}
 	}
 }
+
+func TestAHoldExpiresUnlessItsCargoComes(t *testing.T) {
+	t.Parallel()
+	placewelltest.Run(t, placewelltest.Config{Modules: modules}, func(t *testing.T, p *placewelltest.Program) {
+		ctx := p.Context()
+		if err := errors.Join(space.Give(ctx, "lisbon", 3), space.Give(ctx, "santos", 3), credit.Give(ctx, "ada", 150)); err != nil {
+			t.Fatal(err)
+		}
+		for range 3 {
+			book(t, p)
+		}
+		made, _, err := bookings.Scan(ctx, "", 1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		response, err := http.Post(p.URL+"/gate/"+made[0].Key, "", nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		response.Body.Close()
+		for _, want := range []string{"0 0 <nil>", "2 100 <nil>"} {
+			err := p.RunTasks(holdFor * 2 / 3)
+			free, _, spaceErr := space.Bounds(ctx, "santos")
+			funds, _, creditErr := credit.Bounds(ctx, "ada")
+			if got := fmt.Sprint(free, funds, errors.Join(err, spaceErr, creditErr)); got != want {
+				t.Errorf("space, credit and error are %s, want %s", got, want)
+			}
+		}
+	})
+}

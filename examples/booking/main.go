@@ -1,27 +1,48 @@
 // Booking takes space on each of its sailings, debits the customer's credit and records the booking, in three
-// modules. Wherever those run, and whatever crashes, either all of that happens or none of it does.
+// modules. Wherever those run, and whatever crashes, either all of that happens or none of it does. The same transaction
+// sends two tasks: one confirms the booking, and the other cancels it if its cargo has not come in time.
 //
 //	go run .
 //	for what in space/lisbon space/santos credit/ada; do curl -X POST localhost:8080/$what/1000; done
 //	curl -H 'Idempotency-Key: trip-1' -d '{"Customer":"ada","Sailings":["lisbon","santos"],"TEU":2}' localhost:8080/bookings
 //
-// booking.go has the booking. This file declares the program, and adds an office that supplies the space and the credit.
+// booking.go has the booking. This file declares the program, and adds an office that supplies the space and
+// the credit, mails confirmations and records cargo at the gate.
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/placewell/placewell"
 	"github.com/placewell/placewell/state"
 )
 
+const (
+	farePerTEU = 25
+	holdFor    = 48 * time.Hour
+)
+
+type (
+	desk      struct{}
+	inventory struct{}
+	billing   struct{}
+	office    struct{}
+)
+
 var modules = []placewell.Module{
-	placewell.Define("desk", placewell.New[desk], placewell.Route("POST /bookings", (*desk).book, placewell.Atomic())),
+	placewell.Define("desk", placewell.New[desk],
+		placewell.Route("POST /bookings", (*desk).book, placewell.Atomic()),
+		placewell.BindTask(expire, (*desk).expire, placewell.Atomic(), placewell.Retries(20))),
 	placewell.Define("inventory", placewell.New[inventory], placewell.Bind(reserve, (*inventory).reserve)),
 	placewell.Define("billing", placewell.New[billing], placewell.Bind(debit, (*billing).debit)),
 	placewell.Define("office", placewell.New[office],
+		placewell.BindTask(confirm, (*office).confirm, placewell.Retries(20)),
+		placewell.Route("POST /gate/{id}", (*office).gateIn),
 		placewell.Route("POST /{counter}/{key}/{amount}", (*office).give),
 		placewell.Route("GET /{counter}/{key}", (*office).show)),
 }
@@ -29,8 +50,6 @@ var modules = []placewell.Module{
 func main() { placewell.Main(modules...) }
 
 var counters = map[string]*state.Counter{"space": space, "credit": credit}
-
-type office struct{}
 
 func (*office) give(w http.ResponseWriter, r *http.Request) {
 	counter := counters[r.PathValue("counter")]
@@ -50,5 +69,28 @@ func (*office) show(w http.ResponseWriter, r *http.Request) {
 		placewell.Fail(w, r, err)
 	} else {
 		fmt.Fprintln(w, "from", least, "to", most)
+	}
+}
+
+// confirm stands in for a mail service, which would be given the task's ID as its idempotency key.
+func (*office) confirm(ctx context.Context, id string) error {
+	placewell.Logger(ctx).Info("confirming a booking", "booking", id, "idempotency_key", placewell.TaskID(ctx))
+	return nil
+}
+
+var errNoBooking = errors.New("there is no such booking, or it has expired")
+
+func (*office) gateIn(w http.ResponseWriter, r *http.Request) {
+	_, err := bookings.Update(r.Context(), r.PathValue("id"), func(b *booking, exists bool) error {
+		if !exists {
+			return errNoBooking
+		}
+		b.GatedIn = true
+		return nil
+	})
+	if errors.Is(err, errNoBooking) {
+		http.Error(w, err.Error(), http.StatusNotFound)
+	} else if err != nil {
+		placewell.Fail(w, r, err)
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/host"
 	"github.com/placewell/placewell/internal/agent/settings"
 	"github.com/placewell/placewell/internal/agent/table"
+	"github.com/placewell/placewell/internal/agent/task"
 	"github.com/placewell/placewell/internal/agent/timing"
 	"github.com/placewell/placewell/internal/agent/traffic"
 	"github.com/placewell/placewell/internal/agent/txn"
@@ -45,8 +46,9 @@ type Config struct {
 	Router   Router
 	// Failures, if set, is given this process's part of each request that fails.
 	Failures *failure.Book
-	// Divert is for tests, and may be nil.
-	Divert *Diversion
+	// Divert and TaskDriver are for tests, and may be nil.
+	Divert     *Diversion
+	TaskDriver *task.Driver
 	// Undeclared, if set, is told of each missing declaration of an error.
 	Undeclared func(problem error)
 	// Yield makes modules that start before the cut take their memory at an even pace, and later
@@ -128,10 +130,12 @@ func New(config Config) *Agent {
 	a.stopping, a.stop = context.WithCancel(context.Background())
 	a.versionState.Store(newVersionState(a.stopping, config.Version))
 	a.data = txn.WatchQueues(config.Store, &a.notices)
-	a.session = table.NewSession(table.Config{Store: a.data, Version: config.Version, Gate: a.gate, Begun: beginOperation, Author: a.authorOf})
+	a.session = table.NewSession(table.Config{
+		Store: a.data, Version: config.Version, Gate: a.gate, Begun: beginOperation, Author: a.authorOf, TaskClock: config.TaskDriver.Clock(),
+	})
 	a.host = host.New(host.Config{
 		Modules: program.Description.Modules, Resumable: program.Description.Resumable, Draining: a.stopping,
-		Open: a.open, Started: a.startTasks, Drain: a.awaitLocalCalls, Close: a.close,
+		Open: a.open, Started: a.startBackground, Drain: a.awaitLocalCalls, Close: a.close,
 		OwnsProcess: config.Yield, PaceHeap: config.PaceHeap, Changed: config.Changed,
 	})
 	return a

@@ -28,8 +28,8 @@ type heartbeat struct {
 	silent time.Duration
 }
 
-// Heartbeat promises that ctx's task will call it again, or return, within the given time. With 0 it withdraws the promise.
-// It does nothing in a method, which would not reach the task from another process.
+// Heartbeat promises that ctx's background work will call it again, or return, within the given time. With 0 it withdraws the promise.
+// It does nothing in a method, which would not reach background work from another process.
 func Heartbeat(ctx context.Context, within time.Duration) {
 	f := frameOf(ctx)
 	if f == nil || f.depth > 0 || f.scope.request.heartbeat == nil {
@@ -45,15 +45,15 @@ func Heartbeat(ctx context.Context, within time.Duration) {
 	}
 }
 
-// noteActive accepts nil, which is the heartbeat of all work but a task's.
+// noteActive accepts nil, which is the heartbeat of all work but background work's.
 func (h *heartbeat) noteActive() {
 	if h != nil {
 		h.active.Store(true)
 	}
 }
 
-// runWatched runs a task in its frame. If the task misses a heartbeat, it returns an error and leaves the task's goroutine behind.
-func (t *taskRun) runWatched(f *frame) error {
+// runWatched runs background work in its frame. If background work misses a heartbeat, it returns an error and leaves background work's goroutine behind.
+func (t *backgroundRun) runWatched(f *frame) error {
 	a, h := t.agent, &heartbeat{missed: time.NewTimer(longestSilence)}
 	h.missed.Stop()
 	defer h.missed.Stop()

@@ -14,7 +14,7 @@ import (
 // tells such a goroutine's work for the run from its work for the module, and a refusal is safer than an overwrite.
 const holderKey = "\x00placewell-job"
 
-// heldBy returns the metadata of a task's run. The holder is 0 unless that is a job.
+// heldBy returns the metadata of a run of background work. The holder is 0 unless that is a job.
 func heldBy(holder uint64) *metadata {
 	if holder == 0 {
 		return nil

@@ -87,29 +87,29 @@ func (a *Agent) close(module int, replica *host.Replica) {
 	}
 }
 
-// startTasks starts a replica's background work, which its drain then waits for.
-func (a *Agent) startTasks(module int, replica *host.Replica) {
+// startBackground starts a replica's background work, which its drain then waits for.
+func (a *Agent) startBackground(module int, replica *host.Replica) {
 	e := a.opensFor(module)
-	for _, task := range a.config.Program.Modules[module].Tasks {
+	for _, work := range a.config.Program.Modules[module].Background {
 		if replica.Enter() {
 			go func() {
 				defer replica.Leave()
 				if e == nil {
-					a.runInEachVersion(module, replica, task)
+					a.runInEachVersion(module, replica, work)
 				} else {
-					a.keepRunning(e, module, replica, task)
+					a.keepRunning(e, module, replica, work)
 				}
 			}()
 		}
 	}
 }
 
-// runInEachVersion runs a resumable module's task again when a rollback adopts the process,
+// runInEachVersion runs a resumable module's background work again when a rollback adopts the process,
 // unless it had finished by itself.
-func (a *Agent) runInEachVersion(module int, replica *host.Replica, task decl.Task) {
+func (a *Agent) runInEachVersion(module int, replica *host.Replica, work decl.Background) {
 	for replica.Ending.Err() == nil {
 		e := a.versionState.Load()
-		if a.keepRunning(e, module, replica, task) {
+		if a.keepRunning(e, module, replica, work) {
 			return
 		}
 		select {
@@ -119,22 +119,22 @@ func (a *Agent) runInEachVersion(module int, replica *host.Replica, task decl.Ta
 	}
 }
 
-// keepRunning runs a task while its version serves. It reports whether the task finished by itself.
-func (a *Agent) keepRunning(e *versionState, module int, replica *host.Replica, task decl.Task) (finished bool) {
+// keepRunning runs background work while its version serves. It reports whether background work finished by itself.
+func (a *Agent) keepRunning(e *versionState, module int, replica *host.Replica, work decl.Background) (finished bool) {
 	ctx := e.ending(replica.Ending)
 	select {
 	case <-e.serving:
 	case <-ctx.Done():
 	}
-	failures := a.taskFailures(module, task)
+	failures := a.backgroundFailures(module, work)
 	defer failures.end()
 	backoff := sleep.Backoff{First: firstPause, Longest: lastPause}
-	run := &taskRun{Task: task, agent: a, e: e, module: module, replica: replica}
+	run := &backgroundRun{Background: work, agent: a, e: e, module: module, replica: replica}
 	for a.lease.await(ctx) {
 		began := time.Now()
 		lapsed, err := run.attempt(ctx)
-		if run.finished && task.Job == "" || ctx.Err() != nil {
-			return run.finished && task.Job == ""
+		if run.finished && work.Job == "" || ctx.Err() != nil {
+			return run.finished && work.Job == ""
 		}
 		lapsed = lapsed || run.finished // A finished job has lost only its claim, which is no failure.
 		if lapsed || time.Since(began) > lastPause {
@@ -142,7 +142,7 @@ func (a *Agent) keepRunning(e *versionState, module int, replica *host.Replica, 
 		}
 		pause := backoff.Next()
 		if !lapsed {
-			a.logger(e, module).Error("background work failed", "job", task.Job, "error", err, "retry_in", pause)
+			a.logger(e, module).Error("background work failed", "job", work.Job, "error", err, "retry_in", pause)
 			failures.note(err, pause)
 		}
 		sleep.For(ctx, pause)
@@ -150,9 +150,9 @@ func (a *Agent) keepRunning(e *versionState, module int, replica *host.Replica, 
 	return false
 }
 
-// A taskRun is one task of one replica, in one version.
-type taskRun struct {
-	decl.Task
+// A backgroundRun is one piece of background work of one replica, in one version.
+type backgroundRun struct {
+	decl.Background
 	agent   *Agent
 	e       *versionState
 	module  int
@@ -162,7 +162,7 @@ type taskRun struct {
 	finished bool
 }
 
-func (t *taskRun) attempt(ctx context.Context) (lapsed bool, err error) {
+func (t *backgroundRun) attempt(ctx context.Context) (lapsed bool, err error) {
 	a := t.agent
 	f := a.outside(ctx, t.e, t.module)
 	defer f.scope.end()
@@ -174,7 +174,7 @@ func (t *taskRun) attempt(ctx context.Context) (lapsed bool, err error) {
 	return !a.lease.valid() || f.scope.lease.Err() != nil, a.config.Settings.Hide(err)
 }
 
-func (t *taskRun) work(ctx context.Context, holder uint64) error {
+func (t *backgroundRun) work(ctx context.Context, holder uint64) error {
 	if t.finished {
 		return nil
 	}

@@ -49,7 +49,7 @@ type request struct {
 	mayResume atomic.Bool
 	// undeclared is set once its work has met a missing declaration of an error.
 	undeclared atomic.Bool
-	// heartbeat is nil unless it is a run of a task.
+	// heartbeat is nil unless it is a run of background work.
 	heartbeat *heartbeat
 	// failure is set by Fail, and with undeclared.
 	failure atomic.Pointer[error]

@@ -1,46 +1,73 @@
 package agent
 
 import (
-	"fmt"
-	"time"
+	"context"
+	"errors"
+	"strconv"
+	"strings"
 
 	"github.com/placewell/placewell/internal/agent/decl"
-	"github.com/placewell/placewell/internal/cluster/notice"
+	"github.com/placewell/placewell/internal/agent/host"
+	"github.com/placewell/placewell/internal/agent/table"
+	"github.com/placewell/placewell/internal/agent/task"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/store/queue"
 )
 
-// taskFailures tells the operator of one task's failures on this replica. A job that keeps
-// failing passes from replica to replica, and may seldom return to one. So a single failure
-// raises the condition, which lasts until the task has had time to fail again and has not.
-type taskFailures struct {
-	board              *notice.Board
-	failing, restarted notice.Subject
-	name               string
-	expiry             *time.Timer
+// A task's function is bound as a method that takes the stored argument. So an attempt is admitted, measured and
+// watched as a call from another process is. The runner that claims the tasks is background work of the same module.
+
+// attemptKey is the metadata with the ID of a task and the number of its attempt.
+const attemptKey = "\x00placewell-task"
+
+// TaskAttempt returns the ID of the task that ctx works for and the number of its attempt, or else "" and 0.
+func TaskAttempt(ctx context.Context) (id string, attempt int) {
+	id, number, _ := strings.Cut(Metadata(ctx, attemptKey), " ")
+	attempt, _ = strconv.Atoi(number) // It is 0 outside a task.
+	return id, attempt
 }
 
-func (a *Agent) taskFailures(module int, task decl.Task) *taskFailures {
-	about := notice.Subject{Module: a.moduleName(module), Job: task.Job}
-	f := &taskFailures{board: &a.notices, failing: about, restarted: about, name: "job " + task.Job}
-	f.failing.Kind, f.restarted.Kind = "job_failing", "job_restarted"
-	if task.Job == "" {
-		f.failing.Kind, f.restarted.Kind, f.name = "background_failing", "background_restarted", "background work"
+// RunTasks runs one kind of task until ctx, which is that of background work, ends.
+func RunTasks(ctx context.Context, kind *task.Kind, method *decl.Method) {
+	f := frameOf(ctx)
+	a, e := f.scope.agent, f.versionState()
+	m := a.bound(method)
+	runner := &task.Runner{
+		Kind: kind, Store: a.config.Store, Session: a.session, Version: e.version, Log: Logger(f), Driver: a.config.TaskDriver,
+		Replicas: func() int {
+			if router, ok := a.config.Router.(interface{ Replicas(module int) int }); ok {
+				return router.Replicas(m.module)
+			}
+			return 1
+		},
+		Attempt: func(ctx context.Context, t *queue.Task) (bool, error) { return a.attemptTask(ctx, e, m, kind, t) },
 	}
-	return f
+	runner.Run(ctx)
 }
 
-// note records a failure, after which the task waits for pause.
-func (f *taskFailures) note(err error, pause time.Duration) {
-	f.stopTimer()
-	f.board.Raise(f.failing, fmt.Sprintf("%s is failing: %v", f.name, err))
-	f.board.Record(f.restarted, fmt.Sprintf("%s failed, and is started again: %v", f.name, err))
-	f.expiry = time.AfterFunc(pause+lastPause, func() { f.board.Clear(f.failing) })
-}
-
-// end clears the condition, since the task has finished or will not run here again.
-func (f *taskFailures) end() {
-	if f.stopTimer() {
-		f.board.Clear(f.failing)
+func (a *Agent) attemptTask(ctx context.Context, e *versionState, m *method, kind *task.Kind, t *queue.Task) (started bool, _ error) {
+	var served *frame
+	work := func(f *frame, replica *host.Replica) error {
+		served = f
+		f.scope.metadata = &metadata{values: map[string]string{attemptKey: t.ID + " " + strconv.Itoa(t.Attempts+1)}}
+		setID(&f.scope.request.failures, t.ID)
+		body := func(ctx context.Context) error {
+			_, err := m.binding.(*decl.Bound[[]byte, struct{}]).Run(ctx, replica.Value, t.Value)
+			return err
+		}
+		if kind.Atomic {
+			return table.Consume(f, t, body)
+		}
+		return body(f)
 	}
+	// The function has a goroutine to itself, since it may call runtime.Goexit.
+	end, done := ending{err: errExited}, make(chan error)
+	go func() {
+		var refusal error
+		defer func() { done <- refusal }()
+		end, refusal = a.admit(ctx, e, a.graph.Route(control.NoRoute).Entry(m.index), 0, m.name, work)
+	}()
+	refusal := <-done
+	a.recordCall(served, end)
+	return served != nil, a.config.Settings.Hide(errors.Join(refusal, end.err))
 }
-
-func (f *taskFailures) stopTimer() bool { return f.expiry != nil && f.expiry.Stop() }

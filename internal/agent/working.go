@@ -8,7 +8,7 @@ import (
 	"github.com/placewell/placewell/internal/base/sleep"
 )
 
-// A request may leave calls and writes running when it is answered, and a task may take a while to end. No gateway
+// A request may leave calls and writes running when it is answered, and background work may take a while to end. No gateway
 // sees that work, so the process counts it, and lists its detached goroutines. A version's modules close only once every process has fallen quiet.
 
 const (
@@ -18,7 +18,7 @@ const (
 	lastCalls = 30 * time.Second
 )
 
-// workload counts a process's tasks, and the calls and writes that may outlast a handler or method.
+// workload counts a process's background work, and the calls and writes that may outlast a handler or method.
 type workload struct {
 	count atomic.Int64
 	// watch is nil unless the orders ask whether the process is quiet. Only Apply sets it.

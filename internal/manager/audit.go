@@ -261,7 +261,7 @@ func (s *stores) survey(ctx context.Context, topology *kv.Topology, state *rollo
 		if err != nil {
 			return nil, err
 		}
-		tables = append(tables, slices.DeleteFunc(spaces, func(space string) bool { return !table.IsName(space) })...)
+		tables = append(tables, slices.DeleteFunc(spaces, func(space string) bool { return !table.HasSchema(space) })...)
 	}
 	slices.Sort(tables)
 	found, labels := schema.Holdings{}, labelsOf(topology, state)

@@ -92,7 +92,8 @@ func idInUse(known rollout.Rollout) error {
 	return fmt.Errorf("the id %q was used for version %d, which is something else", known.ID, known.Version)
 }
 
-// awaitSchemas gives the catalog time to learn what the store holds. It fails if the request's fate would depend on that.
+// awaitSchemas gives the catalog time to learn what the store holds. It fails if the request's fate would depend on that,
+// or if the build would leave tasks behind.
 func (r *leaderState) awaitSchemas(ctx context.Context, request rollout.Request, dryRun bool) error {
 	doubt, err := r.stores.settle(ctx, request)
 	if err != nil {
@@ -102,7 +103,7 @@ func (r *leaderState) awaitSchemas(ctx context.Context, request rollout.Request,
 	if _, stale := state.Check(request); doubt != "" && (dryRun || stale != nil) && state.Find(request.ID).Version == 0 {
 		return fmt.Errorf("it is not yet known whether this build can read the store: %s", doubt)
 	}
-	return nil
+	return r.checkTasks(ctx, request)
 }
 
 // submit queues a request, and stores its release unless an earlier build has that. The caller holds r.deciding.
@@ -164,6 +165,7 @@ func buildOf(release control.Release) (rollout.Build, error) {
 	require(len(release.Config) <= maxConfig, "its configuration is over %d bytes", maxConfig)
 	for _, method := range program.Methods {
 		require(exists(method.Module), "the method %s has no module", method.Name)
+		build.Timeout = max(build.Timeout, min(method.Timeout, maxTimeout))
 	}
 	for _, route := range program.Routes {
 		require(exists(route.Module), "the route %q has no module", route.Pattern)

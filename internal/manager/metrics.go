@@ -24,6 +24,7 @@ func (m *manager) measure(p metrics.Page) {
 	p.Flag("release_regressed", "Whether the version that serves has been doing worse than the one before, since its verdict.", r.judging.hasRegressed())
 	measurePlacement(p, s)
 	measureZones(p, s)
+	measureTasks(p, s.Tasks)
 	for _, server := range s.Servers {
 		p.Gauge("server_info", "Always 1, for each manager and store server.", 1,
 			"address", server.Address, "role", server.Role, "zone", server.Zone, "group", server.Group, "state", server.State)

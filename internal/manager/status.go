@@ -24,6 +24,7 @@ func (r *leaderState) status(context.Context, struct{}) (admin.Status, error) {
 		Controls: *r.controls.Load(), Rollouts: r.history(), ModuleStarts: r.oldMoves.Load(),
 		Store: r.stores.health(r.stores.latest()), Servers: r.healer.servers(), LeaderSince: r.began, Withheld: r.evacuation.Load().Withheld,
 	}
+	status.Tasks = r.stores.backlogs()
 	status.AddZones(status.Managers)
 	if state.Restored {
 		status.Serving = 0

@@ -44,6 +44,8 @@ type stores struct {
 	// remembered is the latest map that a node has on its disk, and doubted the last that was not taken.
 	// Postponed is the last that could not be judged, because a shard was silent.
 	remembered, doubted, postponed atomic.Pointer[kv.Map]
+	// tasks holds the latest []queue.Backlog.
+	tasks atomic.Value
 }
 
 func newStores(r *leaderState, shards *kv.Map) *stores {
@@ -71,6 +73,7 @@ func (s *stores) run() {
 	jobs.Go(func() { s.persist("giving out the backup's plan", &s.work, s.spreadBackupPlan) })
 	jobs.Go(s.balanceLeads)
 	jobs.Go(s.expire)
+	jobs.Go(s.watchTasks)
 	jobs.Wait()
 }
 

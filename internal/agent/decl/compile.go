@@ -10,6 +10,7 @@ import (
 
 	"github.com/placewell/placewell/internal/agent/spans"
 	"github.com/placewell/placewell/internal/agent/table"
+	"github.com/placewell/placewell/internal/agent/task"
 	"github.com/placewell/placewell/internal/agent/travel"
 	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
@@ -67,6 +68,9 @@ func NotBound(m *Method) error {
 	if m == nil {
 		return errors.New("this contract was not made by placewell.Method")
 	}
+	if m.IsTask {
+		return fmt.Errorf("task %s is not bound: add placewell.BindTask to a module, and that module to the program", m.Name)
+	}
 	return fmt.Errorf("method %s is not bound: add placewell.Bind to a module, and that module to the program", m.Name)
 }
 
@@ -98,7 +102,11 @@ func (c *compiler) add(m *Module) {
 		name := b.Contract().Name
 		problems = append(problems, b.problem(), c.claim("method "+name, m))
 		c.Bindings = append(c.Bindings, b)
-		c.Description.Methods = append(c.Description.Methods, control.Method{Name: name, Module: index})
+		method := control.Method{Name: name, Module: index}
+		if i := slices.IndexFunc(m.Tasks, func(k *task.Kind) bool { return k.Name == name }); i >= 0 {
+			method.Timeout = m.Tasks[i].Timeout
+		}
+		c.Description.Methods = append(c.Description.Methods, method)
 	}
 	for _, r := range m.Routes {
 		r.Module = index
@@ -118,7 +126,7 @@ func (c *compiler) add(m *Module) {
 		problems = append(problems, c.claim("the tracer", m))
 		c.Tracer, c.Description.Traced = m.Tracer, true
 	}
-	for _, t := range m.Tasks {
+	for _, t := range m.Background {
 		if t.Job != "" {
 			problems = append(problems, c.claim("job "+t.Job, m))
 		}

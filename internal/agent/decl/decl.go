@@ -10,6 +10,7 @@ import (
 	"reflect"
 
 	"github.com/placewell/placewell/internal/agent/spans"
+	"github.com/placewell/placewell/internal/agent/task"
 	"github.com/placewell/placewell/internal/cluster/control"
 )
 
@@ -26,10 +27,11 @@ type Module struct {
 	// Resumable keeps it open in a standby.
 	Resumable bool
 
-	Bindings []Binding
-	Routes   []Route
-	Checks   []func(ctx context.Context, impl any) error
-	Tasks    []Task
+	Bindings   []Binding
+	Routes     []Route
+	Checks     []func(ctx context.Context, impl any) error
+	Tasks      []*task.Kind
+	Background []Background
 	// These six are about the whole program.
 	Tracer            spans.Tracer
 	CallerHeader      string
@@ -53,8 +55,8 @@ type Route struct {
 	Handler      func(impl any) http.Handler
 }
 
-// Task is work that a module does outside any request.
-type Task struct {
+// Background is work that a module does outside any request.
+type Background struct {
 	// Job, if set, names work that runs on one replica only.
 	Job string
 	Run func(ctx context.Context, impl any) error

@@ -13,7 +13,8 @@ import (
 type Method struct {
 	Name string
 	// ID is its index in Declared.
-	ID int
+	ID     int
+	IsTask bool
 }
 
 // Contracts are package-level variables, so the list of them is the one thing

@@ -17,6 +17,7 @@ import (
 	"github.com/placewell/placewell/internal/agent"
 	"github.com/placewell/placewell/internal/agent/decl"
 	"github.com/placewell/placewell/internal/agent/settings"
+	"github.com/placewell/placewell/internal/agent/task"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
@@ -57,6 +58,8 @@ type Config struct {
 	Undeclared func(problem error)
 	// Store, if set, takes the place of an empty one in memory.
 	Store kv.Store
+	// TaskDriver is as in agent.Config.
+	TaskDriver *task.Driver
 }
 
 // Box is a running program.
@@ -121,7 +124,7 @@ func expiriesOf(program *control.Program) map[string]time.Duration {
 func (b *Box) addProcess(ctx context.Context, index int, store kv.Store) error {
 	a := agent.New(agent.Config{
 		Program: b.config.Program, Settings: b.config.Settings, Version: version, Store: store,
-		Router: router{b, index}, Divert: b.config.Divert, Undeclared: b.config.Undeclared,
+		Router: router{b, index}, Divert: b.config.Divert, Undeclared: b.config.Undeclared, TaskDriver: b.config.TaskDriver,
 		Changed: func() {
 			sleep.Wake(b.changed)
 		},

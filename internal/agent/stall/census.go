@@ -98,7 +98,7 @@ func (c *Census) Take(elapsed time.Duration) map[Subject]Sample {
 		subject := Subject{Method: node.Method}
 		if node.Method == control.Handler {
 			if subject.Route = node.Route.Index; subject.Route == control.NoRoute {
-				continue // a task or a check, which no other replica could take over
+				continue // background work or a check, which no other replica could take over
 			}
 		}
 		s := samples[subject]

@@ -66,7 +66,12 @@ var registry struct {
 // Declare adds a table of values of type t to the program. A mistake in it is
 // reported by Declared and by each operation.
 func Declare(name string, t reflect.Type, options Options) *Declaration {
-	d := &Declaration{schema: schema.Table{Name: name, Writable: 1}}
+	return declare("", name, t, options)
+}
+
+// declare is Declare for a table whose space has a prefix.
+func declare(prefix, name string, t reflect.Type, options Options) *Declaration {
+	d := &Declaration{schema: schema.Table{Name: prefix + name, Writable: 1}}
 	if !validName.MatchString(name) {
 		d.err = errBadName
 	} else {

@@ -31,7 +31,7 @@ func enter(ctx context.Context, d *Declaration, key string, write bool) (operati
 		return operation{}, errNoSession
 	case !s.declared[d]:
 		return operation{}, errors.New("it was declared after the program started, so no deploy could check it; " +
-			"call state.NewTable at package level")
+			"call state.NewTable and placewell.Task at package level")
 	case len(key) > kv.MaxName:
 		return operation{}, longKey(key)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/queue"
 )
 
 // SessionKey is the context key under which operations find their *Session.
@@ -28,6 +29,8 @@ type Config struct {
 	Author func(ctx context.Context) Author
 	// Tables, if it is not nil, stands in for the program's tables.
 	Tables []Any
+	// TaskClock is nil outside a test.
+	TaskClock *queue.Clock
 }
 
 // A Charge is what an operation is counted in, until it has ended and noted its outcome. Any part may be nil.

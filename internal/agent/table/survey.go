@@ -4,15 +4,20 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/queue"
 	"github.com/placewell/placewell/internal/store/walk"
 )
 
 // IsName reports whether a space of the store can be a table.
 func IsName(space string) bool { return validName.MatchString(space) }
+
+// HasSchema reports whether a space can be a table, or hold the arguments of tasks.
+func HasSchema(space string) bool { return IsName(strings.TrimPrefix(space, queue.SpacePrefix)) }
 
 // Survey reads a whole table, and returns each set of forms that some record has, the
 // current ones first. It needs no declaration. A malformed record is passed over, since no

@@ -67,7 +67,13 @@ func (w *sweep) step(ctx context.Context, from kv.Listing, end int) (next kv.Lis
 		}
 		var overtaken []kv.Entry
 		overtaken, err = w.write(ctx, changed)
-		entries = append(entries, overtaken...)
+		for _, e := range overtaken {
+			if e.Revision != 0 {
+				entries = append(entries, e)
+			} else if from.From.Pinned() {
+				page.Next = from // A task that is gone may have been renamed to a later place in this page.
+			}
+		}
 	}
 	return page.Next, unfinished, err
 }
@@ -102,9 +108,7 @@ func (w *sweep) write(ctx context.Context, changed []kv.Entry) (overtaken []kv.E
 		if e.Record, err = store.Get(ctx, w.table.key(e.Name)); err != nil {
 			return nil, err
 		}
-		if e.Revision != 0 {
-			overtaken = append(overtaken, e)
-		}
+		overtaken = append(overtaken, e)
 	}
 	return overtaken, nil
 }

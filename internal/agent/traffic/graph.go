@@ -35,7 +35,7 @@ type Route struct {
 	outside Node
 }
 
-// Node is one method, or one module's handler or task, within one route.
+// Node is one method, or one module's handler or background work, within one route.
 type Node struct {
 	// Refusal, while it is set, keeps new calls from running in this process.
 	Refusal atomic.Pointer[error]
@@ -43,7 +43,7 @@ type Node struct {
 	Entry Entry
 
 	Route *Route
-	// Method is control.Handler for a handler or task.
+	// Method is control.Handler for a handler or background work.
 	Method, Module int
 	edges          list[link]
 
@@ -108,7 +108,7 @@ func (r *Route) Nodes() []*Node { return r.nodes.load() }
 // Entry returns the edge by which a call from another process enters a method.
 func (r *Route) Entry(method int) *Edge { return r.outside.Edge(method) }
 
-// HandlerEntry returns the edge by which a module's handler or task is entered.
+// HandlerEntry returns the edge by which a module's handler or background work is entered.
 func (r *Route) HandlerEntry(module int) *Edge { return r.outside.Edge(^module) }
 
 func (n *Node) known(method int) *Edge {

@@ -95,6 +95,9 @@ func newBranch(ctx context.Context, store kv.Store, id kv.Txn, left time.Duratio
 	return &b.root
 }
 
+// Slot returns the slot in which the transaction is decided.
+func (s *Scope) Slot() int { return s.id.Slot }
+
 // Enter returns the scope of a call or a nested body, which must Leave it.
 func (s *Scope) Enter() (*Scope, error) {
 	s.mu.Lock()

@@ -128,6 +128,8 @@ type Module struct {
 type Method struct {
 	Name   string
 	Module int
+	// Timeout is set if the method is a task's, and bounds each attempt.
+	Timeout time.Duration `cbor:",omitempty" json:",omitempty"`
 }
 
 // Route is one http.ServeMux pattern that a module serves.

@@ -11,6 +11,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/manager/planner"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/queue"
 )
 
 // Status is the state of the cluster, as its leading manager sees it.
@@ -43,6 +44,8 @@ type Status struct {
 	// Rollouts holds the latest, oldest first.
 	Rollouts []Rollout `json:"rollouts"`
 	Routes   []Route   `json:"routes"`
+	// Tasks has the kinds that the serving version declares, and any others of which some are stored.
+	Tasks []queue.Backlog `json:"tasks,omitempty"`
 	// LeaderSince is when this leader began to count. It knows nothing of the requests before.
 	LeaderSince time.Time `json:"leader_since,omitzero"`
 	// ModuleStarts counts replicas started by re-placement under this leader.

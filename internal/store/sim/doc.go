@@ -19,6 +19,10 @@
 //	go test ./internal/store/sim -run AnyOrder -schedules 100000
 //	go test ./internal/store/sim -run Mutants -mutants
 //
+// Tasks are sent and run by the real runners, whose processes are killed and drained through the same faults:
+//
+//	go test ./internal/store/sim -run TasksThroughFaults -seeds 800
+//
 // It also checks pipelined updates with porcupine, and measures them:
 //
 //	go test ./internal/store/sim -run Latencies -latencies -v

@@ -1,0 +1,170 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/placewell/placewell/internal/cluster/schema"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/queue"
+)
+
+func taskCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "task", Short: "List, retry or drop the program's tasks, which `status` counts"}
+	cmd.AddCommand(taskListCommand(), taskRetryCommand(), taskDropCommand(), taskResumeCommand())
+	return cmd
+}
+
+func showBacklogs(out io.Writer, backlogs []queue.Backlog) {
+	t := newTable(out, "TASK", "WAITING", "DUE", "LATE BY", "RUNNING", "FAILED", "HELD")
+	for _, b := range backlogs {
+		t.row(b.Kind, b.Waiting.String(), b.Due.String(), b.Late().String(), b.Running.String(), b.Failed.String(), b.Held.String())
+	}
+	t.end()
+}
+
+// listedTask is a queue.Task as it is printed.
+type listedTask struct {
+	ID       string    `json:"id"`
+	Time     time.Time `json:"time"`
+	Attempts int       `json:"attempts"`
+	Argument any       `json:"argument"`
+	Cause    string    `json:"cause,omitempty"`
+}
+
+func taskListCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "list TASK",
+		Short: "List tasks of one kind with their arguments, by default those that gave up",
+		Long:  "The time of a task is when it is due, gave up or was held. That of a running one is when its attempt will count as lost.",
+		Args:  cobra.ExactArgs(1),
+	}
+	state := stateFlag(cmd, queue.Failed, queue.Held, queue.Waiting, queue.Running)
+	limit := cmd.Flags().Uint("limit", 100, "list at most so many, or all with 0")
+	return query(cmd, func(ctx context.Context, o operator) ([]listedTask, error) {
+		table, store, err := o.tasks(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer store.Close()
+		tasks := []listedTask{}
+		err = queue.Selection{Kind: o.args[0], State: *state}.Each(ctx, store, func(t queue.Task) bool {
+			listed := listedTask{ID: t.ID, Time: t.Time.Time(), Attempts: t.Attempts, Cause: t.Cause}
+			if forms, err := inspectRecord(table, t.Value); err == nil {
+				listed.Argument = forms[0].Value
+			}
+			tasks = append(tasks, listed)
+			return uint(len(tasks)) != *limit
+		})
+		return tasks, err
+	}, showTasks)
+}
+
+func showTasks(out io.Writer, tasks []listedTask) {
+	t := newTable(out, "ID", "TIME", "ATTEMPTS", "ARGUMENT", "CAUSE")
+	for _, task := range tasks {
+		argument, _ := json.Marshal(task.Argument) // Inspect gives only what encodes.
+		t.row(task.ID, task.Time.Format(time.RFC3339), fmt.Sprint(task.Attempts), shorten(string(argument), 60), task.Cause)
+	}
+	t.end()
+}
+
+func taskRetryCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "retry TASK [ID...]", Short: "Run tasks again that gave up or are held, with their old IDs and all their retries"}
+	retry := func(ctx context.Context, o operator, store kv.Store, tasks queue.Selection) (int, error) {
+		status, err := o.Status(ctx)
+		if err != nil {
+			return 0, err
+		}
+		if status.Serving == 0 {
+			return 0, errors.New("no version serves yet")
+		}
+		return tasks.Retry(ctx, store, status.Serving)
+	}
+	return changeTasks(cmd, stateFlag(cmd, queue.Failed, queue.Held), "retried", retry)
+}
+
+func taskDropCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "drop TASK [ID...]", Short: "Delete tasks, by default among those that gave up"}
+	drop := func(ctx context.Context, _ operator, store kv.Store, tasks queue.Selection) (int, error) {
+		return tasks.Drop(ctx, store)
+	}
+	return changeTasks(cmd, stateFlag(cmd, queue.Failed, queue.Held, queue.Waiting, queue.Running), "dropped", drop)
+}
+
+type taskChange func(context.Context, operator, kv.Store, queue.Selection) (found int, _ error)
+
+func changeTasks(cmd *cobra.Command, state *queue.State, done string, change taskChange) *cobra.Command {
+	cmd.Args = cobra.MinimumNArgs(1)
+	all := cmd.Flags().Bool("all", false, "choose every task of the kind and state")
+	return operate(cmd, func(ctx context.Context, o operator) error {
+		tasks := queue.Selection{Kind: o.args[0], State: *state, IDs: slices.Compact(slices.Sorted(slices.Values(o.args[1:])))}
+		if *all == (len(tasks.IDs) > 0) {
+			return errors.New("give either the IDs of some tasks or --all")
+		}
+		_, store, err := o.tasks(ctx)
+		if err != nil {
+			return err
+		}
+		defer store.Close()
+		found, err := change(ctx, o, store, tasks)
+		fmt.Fprintf(o.out, "%s tasks %s: %d\n", *state, done, found)
+		if err == nil && found < len(tasks.IDs) {
+			return fmt.Errorf("%d of the IDs named no %s task; see --state", len(tasks.IDs)-found, *state)
+		}
+		return err
+	})
+}
+
+func taskResumeCommand() *cobra.Command {
+	return operate(&cobra.Command{
+		Use:   "resume",
+		Short: "Let the tasks run that a restore or a recovery has left",
+		Long: `After the store has gone back in time, a task that it holds may have run already. Such tasks
+are held when they fall due. Drop those that must not run twice, and then give this command.
+All the others then run, now or at their time. Tasks that were sent since are never held.`,
+		Args: cobra.NoArgs,
+	}, func(ctx context.Context, o operator) error {
+		store, err := o.store(ctx)
+		if err != nil {
+			return err
+		}
+		defer store.Close()
+		return queue.Resume(ctx, store)
+	})
+}
+
+// stateFlag adds a flag for one of the given states, of which the first is the default.
+func stateFlag(cmd *cobra.Command, states ...queue.State) *queue.State {
+	state := states[0]
+	cmd.Flags().Var(parsedBy(func(name string) error {
+		i := slices.IndexFunc(states, func(s queue.State) bool { return s.String() == name })
+		if i < 0 {
+			return fmt.Errorf("it must be one of %v", states)
+		}
+		state = states[i]
+		return nil
+	}), "state", fmt.Sprintf("the tasks' `state`, one of %v (default %v)", states, state))
+	return &state
+}
+
+// tasks returns the table of the kind of task that the command names, and a client that the caller must close.
+func (o operator) tasks(ctx context.Context) (table schema.Summary, _ *kv.Client, _ error) {
+	tables, err := o.Tables(ctx)
+	if err != nil {
+		return table, nil, err
+	}
+	i := slices.IndexFunc(tables, func(t schema.Summary) bool { return t.Name == queue.SpacePrefix+o.args[0] })
+	if i < 0 {
+		return table, nil, fmt.Errorf("no version has had a task named %q; `placewell status` lists the tasks", o.args[0])
+	}
+	store, err := o.store(ctx)
+	return tables[i], store, err
+}

@@ -1,0 +1,127 @@
+package table
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"reflect"
+	"time"
+
+	"github.com/placewell/placewell/internal/agent/txn"
+	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/queue"
+)
+
+// The arguments of one kind of task are the records of a table, so they have its schemas, conversions and checks.
+
+var errClaimLost = errors.New("the attempt took so long that it was given up, or an operator dropped the task")
+
+// DeclareTasks is Declare for the arguments of a kind of task.
+func DeclareTasks(kind string, t reflect.Type, options Options) *Declaration {
+	d := declare(queue.SpacePrefix, kind, t, options)
+	if options.KeepFor != nil {
+		d.err = errors.New("state.KeepFor is no option of a task")
+	}
+	return d
+}
+
+// A Sending says how to send a task. The zero value sends it now, with a new ID.
+type Sending struct {
+	Due  func(now time.Time) time.Time
+	ID   string
+	Sent kv.Instant
+}
+
+// Send stores a task. It returns at once if it is in a transaction.
+func Send[T any](ctx context.Context, d *Declaration, argument T, how Sending) error {
+	s, err := enter(ctx, d, "", true)
+	defer s.end()
+	if err == nil {
+		err = s.send(ctx, d, &argument, how)
+	}
+	if err != nil {
+		kind, _ := queue.KindOf(d.schema.Name)
+		return outcome.Note(ctx, fmt.Errorf("sending task %s: %w", kind, err))
+	}
+	return nil
+}
+
+func (o *operation) send(ctx context.Context, d *Declaration, argument any, how Sending) error {
+	now, store := o.config.TaskClock.Now(), o.config.Store
+	due := now
+	if how.Due != nil {
+		due = how.Due(now)
+	}
+	if due.Sub(now) > queue.MaxDelay {
+		return fmt.Errorf("it would be due at %s, and the limit is ten years from now", due.Format(time.RFC3339))
+	}
+	value, err := d.encodeArgument(o.Session, argument)
+	if err != nil {
+		return err
+	}
+	t := queue.Task{
+		Space: d.schema.Name, State: queue.Waiting, Time: kv.InstantOf(now.Add(max(due.Sub(now), 0))),
+		ID: cmp.Or(how.ID, rand.Text()), Version: o.author.Version,
+		Sent: cmp.Or(how.Sent, max(kv.InstantOf(now), kv.ClockOf(store).Instant())),
+	}
+	// Any slot would do. Each that has tasks costs every poll a seek, so a shard gets them all in one.
+	if o.txn == nil {
+		t.Slot = store.Map().HomeSlot(mathrand.IntN(kv.Slots))
+		return kv.Enqueue(ctx, store, o.writer(), t.Key(), value)
+	}
+	t.Slot = store.Map().HomeSlot(o.txn.Slot()) // The write that commits then also resolves the task's lock.
+	return o.txn.Start(o.writer(), t.Key(), func(op *txn.Op) error {
+		_, _, err := op.Swap(kv.Write{Always: true, Value: value})
+		return err
+	})
+}
+
+func (d *Declaration) encodeArgument(s *Session, argument any) ([]byte, error) {
+	data, err := d.forms[0].encode(argument)
+	if err != nil {
+		return nil, err
+	}
+	if len(data) > queue.MaxArgument {
+		return nil, fmt.Errorf("its argument has %d bytes, and the limit is %d; store it in a table, and send its key", len(data), queue.MaxArgument)
+	}
+	return d.write(data, 0, stored{}, s.use(d), true)
+}
+
+// Argument decodes the argument of a task.
+func Argument[T any](ctx context.Context, d *Declaration, value []byte) (T, error) {
+	return decode[T](d, value, ctx.Value(SessionKey{}).(*Session).use(d))
+}
+
+// Rewritten returns the argument of a task as a sweep would leave it, or unchanged if that fails.
+func (s *Session) Rewritten(d *Declaration, value []byte) []byte {
+	next, err := guard(func(old []byte) ([]byte, error) { return d.rewrite(old, s.use(d)) }, value)
+	if err != nil {
+		return value
+	}
+	return next
+}
+
+// Consume runs body in a transaction that deletes a running task, and that commits only if the task's claim stands.
+func Consume(ctx context.Context, t *queue.Task, body func(context.Context) error) error {
+	remove := func(old []byte) ([]byte, error) {
+		if old == nil {
+			return nil, errClaimLost
+		}
+		return nil, nil
+	}
+	return Atomically(ctx, func(ctx context.Context) error {
+		s, err := enterSession(ctx, true)
+		if err == nil {
+			err = s.txn.Start(s.writer(), t.Key(), func(op *txn.Op) error { return lockAndEdit(op, t.Record, true, remove) })
+		}
+		s.end()
+		if err != nil {
+			return err
+		}
+		return body(ctx)
+	})
+}

@@ -1,0 +1,114 @@
+package task
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/queue"
+)
+
+const (
+	// An attempt starts within startWithin of its claim or not at all. It counts as
+	// lost if the store has not heard of its end within reportWithin of its timeout.
+	startWithin  = 3 * time.Second
+	reportWithin = 12 * time.Second
+	// The pause before a retry doubles between these bounds, and up to half as much again is added at random.
+	firstRetry = time.Second
+	lastRetry  = time.Hour
+	// A place rests for restAfterRefusal if its task could not start, which leaves the tasks to other replicas.
+	restAfterRefusal = time.Second
+)
+
+var errLost = errors.New("its attempt may have run, but never reported its end; its process died, hung or lost the store")
+
+// An attempt takes a task from its claim to its next state. It begins with one of its runner's places.
+type attempt struct {
+	*Runner
+	task    queue.Task
+	page    *queue.Page
+	startBy time.Time
+	// lost is set if the task was claimed from an earlier attempt, whose time was up.
+	lost bool
+}
+
+// run starts the task's function only while serving lasts. Like a request, that then goes on through a drain.
+func (a *attempt) run(serving context.Context) {
+	next, refused := a.decide(serving)
+	if refused {
+		time.AfterFunc(restAfterRefusal, func() { <-a.places })
+	} else {
+		<-a.places
+	}
+	switch {
+	case next != nil:
+		next.Value = a.Session.Rewritten(a.Table, next.Value)
+		a.record(serving, func(ctx context.Context) error {
+			_, err := queue.Change(ctx, a.Store, a.Version, &a.task, next)
+			return err
+		})
+	case !a.Atomic:
+		a.record(serving, func(ctx context.Context) error { return queue.Delete(ctx, a.Store, &a.task) })
+	}
+}
+
+// decide returns what the task becomes, or nil if it is done.
+func (a *attempt) decide(serving context.Context) (next *queue.Task, refused bool) {
+	restored := a.page.Restored(&a.task)
+	switch {
+	case a.lost:
+		return a.failed(errLost), false
+	case restored && !a.isResumed(serving, a.page):
+		return a.moved(queue.Held, 0), false
+	case serving.Err() != nil, time.Now().After(a.startBy):
+		return a.moved(queue.Waiting, 0), false
+	case a.task.Version > a.Version && !restored: // This process has yet to hear of a cut.
+		return a.moved(queue.Waiting, 0), true
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), a.Timeout)
+	defer cancel()
+	switch started, err := a.Attempt(ctx, &a.task); {
+	case !started:
+		return a.moved(queue.Waiting, 0), true
+	case err != nil:
+		return a.failed(err), false
+	}
+	return nil, false
+}
+
+func (a *attempt) moved(state queue.State, after time.Duration) *queue.Task {
+	next := a.task
+	next.State, next.Time = state, kv.InstantOf(a.Driver.Clock().Now().Add(after))
+	return &next
+}
+
+func (a *attempt) failed(cause error) (next *queue.Task) {
+	log := a.Log.With("task", a.Name, "request_id", a.task.ID, "attempt", a.task.Attempts+1, "error", cause)
+	if a.task.Attempts < a.Retries {
+		pause := min(firstRetry<<min(a.task.Attempts, 20), lastRetry)
+		next = a.moved(queue.Waiting, pause+rand.N(pause/2))
+		log.Warn("a task failed, and will be retried")
+	} else {
+		next = a.moved(queue.Failed, 0)
+		log.Error("a task failed, and gave up")
+	}
+	next.Attempts, next.Cause = next.Attempts+1, cause.Error()
+	return next
+}
+
+// record repeats a write that is harmless to repeat. If it gives up, the attempt comes to count as lost.
+func (a *attempt) record(serving context.Context, write func(context.Context) error) {
+	for backoff := (sleep.Backoff{First: pollEvery, Longest: time.Second}); ; {
+		err := write(context.Background())
+		if err == nil {
+			return
+		}
+		if errors.Is(err, kv.ErrFenced) || !sleep.For(serving, backoff.Next()) {
+			a.Log.Error("the end of a task's attempt could not be stored", "task", a.Name, "request_id", a.task.ID, "error", err)
+			return
+		}
+	}
+}

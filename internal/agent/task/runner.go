@@ -1,0 +1,185 @@
+// Package task runs a program's tasks. Package queue says how they are stored.
+//
+// Each replica of a task's module has a Runner, and no runner leads. One goroutine of each starts the polls, a
+// poll claims what is due at one shard for as long as there is any, and each attempt has a goroutine of its own.
+// The runners share one rate of polls, so a shard's load does not grow with the fleet, and the work spreads over them all.
+package task
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/placewell/placewell/internal/agent/table"
+	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/queue"
+)
+
+const (
+	// pollEvery is how often some runner asks each shard for one kind of task.
+	pollEvery = 100 * time.Millisecond
+	// One poll in rarePolls also looks for lost attempts, and for held tasks that have been resumed.
+	rarePolls = 10
+)
+
+// A Kind is what a program declares about one kind of task.
+type Kind struct {
+	Name        string
+	Table       *table.Declaration
+	Retries     int
+	Concurrency int
+	Timeout     time.Duration
+	Atomic      bool
+	// Schedule is nil unless the runtime sends the tasks.
+	Schedule *Schedule
+}
+
+func (k *Kind) space() string { return queue.SpacePrefix + k.Name }
+
+// A Runner runs one kind of task on one replica, in one version.
+type Runner struct {
+	*Kind
+	Store   kv.Store
+	Session *table.Session
+	Version uint64
+	Log     *slog.Logger
+	// Replicas returns how many runners the kind has.
+	Replicas func() int
+	// Attempt runs a task's function once. If it did not start that, its error says why.
+	Attempt func(context.Context, *queue.Task) (started bool, err error)
+	// Driver is nil outside a test.
+	Driver *Driver
+
+	// places has a value for each attempt that runs or is being claimed.
+	places chan struct{}
+	// polling has the probes that are being polled.
+	polling sync.Map
+	work    sync.WaitGroup
+	resumed atomic.Bool
+}
+
+// Run runs tasks until ctx ends, and then waits for the attempts under way. The context must be the program's.
+func (r *Runner) Run(ctx context.Context) {
+	r.places = make(chan struct{}, r.Concurrency)
+	defer r.work.Wait()
+	if r.Schedule != nil {
+		r.work.Go(func() { r.keepSchedule(ctx) })
+	}
+	for turn := rand.IntN(kv.Slots); ctx.Err() == nil; turn++ {
+		woken, probes := r.Driver.wakes(), r.Store.Map().Probes()
+		probe := probes[turn%len(probes)]
+		if _, busy := r.polling.LoadOrStore(probe, true); !busy {
+			r.work.Go(func() {
+				defer r.polling.Delete(probe)
+				r.poll(ctx, probe)
+			})
+		}
+		sleep.AtMost(ctx, r.pause(len(probes)), woken)
+	}
+}
+
+// pause returns the time until this runner's next poll. It is bounded, since the other runners may go.
+func (r *Runner) pause(probes int) time.Duration {
+	mean := min(pollEvery*time.Duration(max(r.Replicas(), 1))/time.Duration(probes), 10*time.Second)
+	return mean/2 + rand.N(mean)
+}
+
+func (r *Runner) poll(ctx context.Context, probe int) {
+	if rand.N(rarePolls) == 0 {
+		r.report(r.drain(ctx, probe, queue.Running))
+		r.report(r.drain(ctx, probe, queue.Held))
+	}
+	r.report(r.drain(ctx, probe, queue.Waiting))
+}
+
+// report leaves out refusals, since the managers report a shard that does not serve.
+func (r *Runner) report(err error) {
+	if err != nil && !errors.Is(err, outcome.ErrRefused) {
+		r.Log.Warn("tasks could not be claimed", "task", r.Name, "error", err)
+	}
+}
+
+// drain claims the tasks of one shard and state whose time has come, until there are none.
+func (r *Runner) drain(ctx context.Context, probe int, state queue.State) error {
+	// Each read goes on from the last, since the rows that were deleted before it take time to pass.
+	for since, more := kv.Instant(0), true; more; {
+		page, err := queue.Heads(ctx, r.Store, r.space(), probe, state, since)
+		if len(page.Tasks) == 0 || state == queue.Held && !r.isResumed(ctx, &page) {
+			return err
+		}
+		now, _ := r.Driver.Clock().Bounds(&page)
+		since, more = now, false
+		for _, head := range page.Tasks {
+			if head.Time > now {
+				continue
+			}
+			full, err := r.claim(ctx, &page, queue.Claim{Head: head, Now: now, Version: r.Version})
+			if err != nil {
+				return err
+			}
+			since, more = min(since, head.Time), more || full
+		}
+	}
+	return nil
+}
+
+// claim claims as many tasks as there are places for, and starts their attempts. It reports whether it got so many.
+func (r *Runner) claim(ctx context.Context, page *queue.Page, c queue.Claim) (full bool, _ error) {
+	c.Limit = r.takePlaces(ctx)
+	if c.Limit == 0 {
+		return false, nil
+	}
+	r.Driver.begin()
+	defer r.Driver.end()
+	_, latest := r.Driver.Clock().Bounds(page)
+	c.Until = kv.InstantOf(latest.Time().Add(startWithin + r.Timeout + reportWithin))
+	startBy := time.Now().Add(startWithin)
+	tasks, err := c.Take(context.WithoutCancel(ctx), r.Store)
+	for range c.Limit - len(tasks) {
+		<-r.places
+	}
+	for _, t := range tasks {
+		a := &attempt{Runner: r, task: t, page: page, startBy: startBy, lost: c.Head.State == queue.Running}
+		r.Driver.begin()
+		r.work.Go(func() {
+			defer r.Driver.end()
+			a.run(ctx)
+		})
+	}
+	return len(tasks) == c.Limit, err
+}
+
+// takePlaces waits for a place, and takes more if they are free. It leaves half, so that a shard which hangs stops no other.
+func (r *Runner) takePlaces(ctx context.Context) (taken int) {
+	select {
+	case r.places <- struct{}{}:
+	case <-ctx.Done():
+		return 0
+	}
+	for taken = 1; taken < min(r.Concurrency/2, kv.MaxClaim); taken++ {
+		select {
+		case r.places <- struct{}{}:
+		default:
+			return taken
+		}
+	}
+	return taken
+}
+
+// isResumed remembers a yes, since no version outlasts a generation of the store.
+func (r *Runner) isResumed(ctx context.Context, page *queue.Page) bool {
+	if r.resumed.Load() {
+		return true
+	}
+	resumed, _ := page.Resumed(ctx, r.Store) // A task that is held for an error is claimed again.
+	if resumed {
+		r.resumed.Store(true)
+	}
+	return resumed
+}

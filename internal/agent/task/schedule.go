@@ -1,0 +1,134 @@
+package task
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/gdgvda/cron"
+
+	"github.com/placewell/placewell/internal/agent/table"
+	"github.com/placewell/placewell/internal/agent/txn"
+	"github.com/placewell/placewell/internal/base/field"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/queue"
+)
+
+// scheduleSpace has a record for each schedule, with its text and the time up to which its tasks have been sent.
+// One transaction sends a task and raises that time, so every runner may try, and only one sends it.
+const scheduleSpace = "/schedules"
+
+// A Schedule is a cron expression in a time zone.
+type Schedule struct {
+	text string
+	// times is given dates in the zone in which it is to read them.
+	times cron.Schedule
+	zone  *time.Location
+	// everyHour is set if the field of hours is a star.
+	everyHour bool
+}
+
+// ParseSchedule reads the five fields of a cron expression, and the IANA name of a time zone.
+func ParseSchedule(expression, zone string) (*Schedule, error) {
+	fields := strings.Fields(expression)
+	if len(fields) != 5 {
+		return nil, fmt.Errorf("the schedule %q must have five fields: minute, hour, day of the month, month and day of the week", expression)
+	}
+	if zone == "" || zone == "Local" {
+		return nil, errors.New(`a schedule needs the name of its time zone, such as "UTC" or "Europe/Lisbon"`)
+	}
+	location, err := time.LoadLocation(zone)
+	if err != nil {
+		return nil, fmt.Errorf(`%w; if this machine has no database of zones, import _ "time/tzdata"`, err)
+	}
+	parser, err := cron.NewDefaultParser(cron.Minute | cron.Hour | cron.Dom | cron.Month | cron.Dow)
+	if err != nil {
+		return nil, err
+	}
+	times, err := parser.Parse(expression)
+	if err != nil {
+		return nil, fmt.Errorf("the schedule %q: %w", expression, err)
+	}
+	s := &Schedule{strings.Join(fields, " ") + " " + zone, times, location, fields[1] == "*"}
+	if s.Next(time.Now()).IsZero() {
+		return nil, fmt.Errorf("the schedule %q names no time in the next five years", expression)
+	}
+	return s, nil
+}
+
+// Next returns the first of the schedule's times after t, or zero. When clocks change, a schedule that
+// names its hours keeps each of its times once, and one for every hour goes on at its usual pace.
+func (s *Schedule) Next(t time.Time) time.Time {
+	if s.everyHour {
+		return s.times.Next(t.In(s.zone))
+	}
+	for shown := s.times.Next(s.shown(t)); !shown.IsZero(); shown = s.times.Next(shown) {
+		next := time.Date(shown.Year(), shown.Month(), shown.Day(), shown.Hour(), shown.Minute(), 0, 0, s.zone)
+		next = next.Add(max(shown.Sub(s.shown(next)), 0)) // A time that the clocks skip comes after the change.
+		if next.After(t) {
+			return next
+		}
+	}
+	return time.Time{}
+}
+
+// shown returns what the zone's clocks show at t, as a date in UTC.
+func (s *Schedule) shown(t time.Time) time.Time {
+	_, offset := t.In(s.zone).Zone()
+	return t.UTC().Add(time.Duration(offset) * time.Second)
+}
+
+// upcoming returns the schedule's record, and the first time that it has not sent. That is zero if the schedule is new or has changed.
+func (k *Kind) upcoming(ctx context.Context, store kv.Store) (kv.Record, time.Time, error) {
+	record, err := store.Get(ctx, kv.Key{Space: scheduleSpace, Name: k.Name})
+	in := field.Read(record.Value)
+	if string(in.Bytes()) != k.Schedule.text {
+		return record, time.Time{}, err
+	}
+	return record, k.Schedule.Next(kv.Instant(in.Uint()).Time()), err
+}
+
+func (r *Runner) keepSchedule(ctx context.Context) {
+	for ctx.Err() == nil {
+		woken := r.Driver.wakes()
+		record, due, err := r.upcoming(ctx, r.Store)
+		wait := due.Sub(r.Driver.Clock().Now())
+		if err == nil && wait <= 0 {
+			_ = r.advanceSchedule(ctx, record, due) // The next round shows whether this runner or another has done it.
+		}
+		sleep.AtMost(ctx, min(max(wait, 0), time.Minute)+r.pause(1), woken)
+	}
+}
+
+// advanceSchedule sends one task, for the last of the times from due on that has come.
+func (r *Runner) advanceSchedule(ctx context.Context, record kv.Record, due time.Time) error {
+	w := kv.Write{Key: kv.Key{Space: scheduleSpace, Name: r.Name}, If: record.Revision, Version: r.Version}
+	page, err := queue.Look(ctx, r.Store, w.Key.Slot())
+	now, _ := r.Driver.Clock().Bounds(&page)
+	w.Value = field.AppendUints(field.AppendBytes(nil, r.Schedule.text), uint64(now))
+	switch {
+	case err != nil, due.After(now.Time()):
+		return err
+	case due.IsZero():
+		_, _, err := r.Store.Swap(ctx, w)
+		return err
+	}
+	for next := due; !next.IsZero() && !next.After(now.Time()); next = r.Schedule.Next(next) {
+		due = next
+	}
+	return table.Atomically(ctx, func(ctx context.Context) error {
+		var won bool
+		err := txn.Of(ctx).Do(ctx, kv.Writer{Version: r.Version}, w.Key, func(op *txn.Op) (err error) {
+			_, won, err = op.Swap(w)
+			return err
+		})
+		if !won {
+			return err
+		}
+		// After a restore, the task may be sent again. It then has its old ID, and counts as restored.
+		return table.Send(ctx, r.Table, due, table.Sending{ID: r.Name + due.UTC().Format("-20060102T1504Z"), Sent: kv.InstantOf(due)})
+	})
+}
