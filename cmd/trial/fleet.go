@@ -95,6 +95,8 @@ evidence is missing; 3 the generator fell behind.`,
 	f.BoolVar(&h.Strict, "strict", true, "trace every failure to a struck machine, as \"trial --strict\" does")
 	f.BoolVar(&h.Probe, "probe", false, "race and replay a sample of keys")
 	profileFlags(f, &h.Profile)
+	f.StringVar(&h.FromBackup, "from-backup", "", "start with the store that this backup `file` on the first host holds")
+	f.StringVar(&h.BackupTo, "backup-to", "", "keep a continuous backup at this empty `target`, and report its greatest age")
 	f.Uint64Var(&h.Seed, "seed", 1, "the seed of traffic and targets")
 	f.DurationVar(&h.Within, "within", 9*time.Minute, "give up, with no verdict, after this long")
 	return cmd

@@ -35,8 +35,10 @@ type conductor struct {
 	began  time.Time
 	origin time.Time
 	// leads holds the addresses of the shards' leaders in the steady window.
-	leads  []string
-	adding errgroup.Group
+	leads []string
+	// backupAge is the greatest age in seconds that the continuous backup had during the traffic.
+	backupAge float64
+	adding    errgroup.Group
 
 	mu      sync.Mutex
 	missing []string
@@ -142,6 +144,9 @@ func (c *conductor) found(ctx context.Context) error {
 	}
 	// Each shard takes a second or more, so the rest are added while the first build starts.
 	c.adding.Go(func() error { return c.addShards(ctx, cluster.Shards[1:]) })
+	if err := c.fillStore(ctx); err != nil {
+		return err
+	}
 	return c.hub.await(ctx, joinWithin, "started their nodes", made(listening))
 }
 
@@ -155,7 +160,12 @@ func (c *conductor) addShards(ctx context.Context, shards [][]*local.Member) err
 }
 
 // Ready implements trial.Fleet.
-func (c *conductor) Ready(context.Context) error { return c.adding.Wait() }
+func (c *conductor) Ready(ctx context.Context) error {
+	if err := c.adding.Wait(); err != nil {
+		return err
+	}
+	return c.startBackup(ctx)
+}
 
 // Strike implements trial.Fleet.
 func (c *conductor) Strike(ctx context.Context, o *operator.Operator, origin time.Time) {
@@ -165,6 +175,7 @@ func (c *conductor) Strike(ctx context.Context, o *operator.Operator, origin tim
 	var noting sync.WaitGroup
 	defer noting.Wait()
 	noting.Go(func() { c.noteLeaders(ctx, o) })
+	noting.Go(func() { c.noteBackupAge(ctx, o) })
 	in := c.injector
 	in.Operator = o
 	in.Announce = func(ctx context.Context, event int, v fault.Victims) error {

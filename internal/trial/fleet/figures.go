@@ -93,6 +93,9 @@ func (c *conductor) figures(r *report.Report) *report.Hosts {
 		c.addRole(out, first, last, from, to, requests)
 	}
 	out.Figures = headline(r, steady, out.Roles)
+	if c.BackupTo != "" {
+		out.Figures["backup_age_most_s"] = report.Figure(c.backupAge)
+	}
 	return out
 }
 

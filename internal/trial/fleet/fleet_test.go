@@ -72,12 +72,16 @@ func TestEachHostStrikesItsOwnMembers(t *testing.T) {
 		t.Errorf("a host with other flags gave %q, and %v on the others", r.Missing(), errs)
 	}
 
+	all[0].BackupTo = t.TempDir()
 	r, errs = play(t, all, nil) // on the same hosts
 	for _, err := range errs {
 		must.Pass(t, err)
 	}
 	if r.Violations > 0 || r.Missing() != "" || len(r.Faults) != 1 || len(r.Hosts.Each) != len(all) || len(r.Hosts.Roles) != 4 {
 		t.Fatalf("got %+v", r)
+	}
+	if age := r.Hosts.Figures["backup_age_most_s"]; age <= 0 || len(must.Have(os.ReadDir(all[0].BackupTo))(t)) == 0 {
+		t.Errorf("no backup was kept, and its age is %v", age)
 	}
 	if r.Attempts["no connect"] == 0 || r.Faults[0].During.Requests == 0 {
 		t.Errorf("the clients never met the dead machine: %v, %+v", r.Attempts, r.Faults[0])

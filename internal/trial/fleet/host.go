@@ -34,8 +34,10 @@ type Host struct {
 	// Rate and Strict are as in trial.Settings, and Probe as in trial.Conductor.
 	Rate          float64
 	Strict, Probe bool
-	// Profile matters only on the first host.
-	Profile operator.Profile
+	// Profile matters only on the first host. So do FromBackup, a file with which the
+	// store is filled, and BackupTo, the target of a continuous backup.
+	Profile              operator.Profile
+	FromBackup, BackupTo string
 	// Within is the longest that the run may take.
 	Within time.Duration
 

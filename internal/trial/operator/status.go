@@ -29,6 +29,13 @@ type Status struct {
 		history.RouteCounts
 	}
 	ModuleStarts uint64 `json:"module_starts"`
+	Store        struct{ Backup *Backup }
+}
+
+// Backup is the state of the store's continuous backup.
+type Backup struct {
+	AgeSeconds float64 `json:"age_seconds"`
+	Copying    bool
 }
 
 // Replica is a manager, or a server of a shard.
