@@ -57,6 +57,9 @@ func (s *Scope) Start(by kv.Writer, key kv.Key, run func(*Op) error) error {
 //
 //go:noinline
 func growStack(i int) byte {
+	if i == 0 {
+		return 0 // The frame is as large on this path, which need not clear it.
+	}
 	var room [10 << 10]byte
 	return room[i]
 }

@@ -74,7 +74,7 @@ func (b *Batch) takeOrGive(k kv.Key, step *kv.Step) kv.Answer {
 	if step.Txn.ID == 0 {
 		c.quantity += given - taken
 		b.Freed = append(b.Freed, k)
-	} else {
+	} else if amount > 0 { // A hold of nothing would not show in the sums.
 		c.taken, c.given = c.taken+taken, c.given+given
 		own = lock{txn: step.Txn, taken: own.taken + taken, given: own.given + given}
 		b.set(holdKey, own.encode())

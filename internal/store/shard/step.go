@@ -18,10 +18,14 @@ func (v *View) fetchForSteps(requests []*kv.Request) {
 		if step == nil || step.OnQueue() {
 			continue
 		}
-		if step.Kind == kv.StepBegin {
+		switch {
+		case step.Kind == kv.StepBegin:
 			keys = append(keys, recordKey(step.Txn.Key()))
-		} else {
-			add(step.Txn, r.Key)
+		case r.Key.Space == kv.TxnSpace || len(step.Locks) > 0 || !v.serves(r.Key.Slot()):
+		case v.hasLocks(r.Key):
+			keys = append(keys, lockKey(r.Key, step.Txn))
+		default:
+			v.rows[lockKey(r.Key, step.Txn)] = nil
 		}
 		for _, k := range step.Keys {
 			add(step.Txn, k)
@@ -38,6 +42,15 @@ func (v *View) fetchForSteps(requests []*kv.Request) {
 		}
 	}
 	v.fetch(keys)
+}
+
+// hasLocks tells from a key's own row whether it has any in lockSpace, which saves looking for those.
+func (v *View) hasLocks(k kv.Key) bool {
+	if !k.IsCounter() {
+		return v.stored(recordKey(k)).intent != nil
+	}
+	c := v.counter(recordKey(k))
+	return c.taken > 0 || c.given > 0
 }
 
 // readStep answers a step that neither changes anything nor waits.

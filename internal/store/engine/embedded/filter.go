@@ -69,6 +69,9 @@ func (m *machine) addKeys(f *filter, sealed *generation) {
 	}
 	rester := pace.Rested()
 	for number := int32(1); number < int32(len(sealed.versions)); number++ {
+		if sealed.versions[number].undoneAt != 0 {
+			continue
+		}
 		if key, value := sealed.row(number); value != nil {
 			f.add(key)
 		}

@@ -134,16 +134,15 @@ func (g *generation) write(batch *pebble.Batch, pause func()) error {
 		}
 	}
 	for _, lane := range &g.lanes {
-		for i, number := range lane {
+		lasting := slices.DeleteFunc(slices.Clone(lane), func(number int32) bool { return g.versions[number].undoneAt != 0 })
+		// The database flushes a batch in order of key, which is much cheaper if the rows lie in that order.
+		for i, number := range sortRun(g.rowLog, lasting) {
 			if i%pauseEvery == pauseEvery-1 {
 				pause()
 			}
-			if g.versions[number].undoneAt != 0 {
-				continue
-			}
 			var err error
 			switch key, value := g.row(number); {
-			case g.find(key, int32(len(g.versions))) != number || hides(g.drops, key, number):
+			case hides(g.drops, key, number):
 			case value == nil:
 				err = batch.Delete(key, nil)
 			default:
