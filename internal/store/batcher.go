@@ -233,6 +233,7 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 	}
 	batch.After(s.peers.Instant()) // A change may act on what another shard has answered.
 	batch.SetWallClock(s.wallClock.now(work, s.peers, batch.Settings()))
+	batch.Reserved = s.lockWaits.isReserved
 	var taken, guessed []*job
 	for left = jobs; len(left) > 0 && batch.Room(); left = left[1:] {
 		j := left[0]

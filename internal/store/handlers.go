@@ -77,6 +77,11 @@ func (s *server) operate(call rpc.Taken) bool {
 	}
 	err := j.request.Parse(request)
 	s.counting.Load().add(j.request.Key)
+	if step := j.request.Step; step != nil {
+		for i := range step.Riders {
+			s.counting.Load().add(step.Riders[i].Key)
+		}
+	}
 	switch {
 	case err != nil:
 		j.end(refusal(err))

@@ -19,7 +19,9 @@ import (
 const relayQueue = 64
 
 // hasReceipt reports whether a follower may answer j.
-func (j *job) hasReceipt() bool { return j.relay && j.answer.Status == kv.OK }
+func (j *job) hasReceipt() bool {
+	return j.relay && j.answer.Status == kv.OK && len(j.answer.Value) == 0
+}
 
 // commit commits a batch, with receipts for the jobs that may have one.
 func commit(txn engine.Txn, changes engine.Changes, jobs []*job, done func(relayed bool, err error)) {

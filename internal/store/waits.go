@@ -46,8 +46,7 @@ type lockWaits struct {
 // answer has a batch of writes answer j.
 func (w *lockWaits) answer(j *job, b *shard.Batch) {
 	r := &j.request
-	until, reserved := w.reserved[r.Key]
-	reserved = reserved && time.Now().Before(until)
+	reserved := w.isReserved(r.Key)
 	switch {
 	case j.reads:
 		j.answer = b.Get(r)
@@ -75,6 +74,11 @@ func (w *lockWaits) reserve(key kv.Key) {
 	now := time.Now()
 	maps.DeleteFunc(w.reserved, func(_ kv.Key, until time.Time) bool { return until.Before(now) })
 	w.reserved[key] = now.Add(turnLength)
+}
+
+func (w *lockWaits) isReserved(key kv.Key) bool {
+	until, reserved := w.reserved[key]
+	return reserved && time.Now().Before(until)
 }
 
 // takeRead takes a read that has to wait, and reports whether j is one.

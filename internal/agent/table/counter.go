@@ -60,7 +60,7 @@ func (c *Counter) Take(ctx context.Context, key string, amount int64, wait bool)
 	case wait:
 		return s.txn.Do(ctx, s.writer(), c.key(key), take)
 	}
-	return s.txn.Start(s.writer(), c.key(key), take)
+	return s.txn.StartWith(s.writer(), c.rider(kv.StepTake, key, amount), take)
 }
 
 func (c *Counter) takeError(key string, amount int64, taken bool, err error) error {
@@ -79,7 +79,7 @@ func (c *Counter) Give(ctx context.Context, key string, amount int64) error {
 	case s.txn == nil:
 		err = kv.Txn{}.Give(ctx, s.config.Store, s.writer(), c.key(key), amount)
 	default:
-		err = s.txn.Start(s.writer(), c.key(key), func(op *txn.Op) error { return c.describe(key, op.Give(amount)) })
+		err = s.txn.StartWith(s.writer(), c.rider(kv.StepGive, key, amount), func(op *txn.Op) error { return c.describe(key, op.Give(amount)) })
 	}
 	return outcome.Note(ctx, c.describe(key, err))
 }
@@ -114,6 +114,10 @@ func (c *Counter) enter(ctx context.Context, key string, amount int64, write boo
 }
 
 func (c *Counter) key(name string) kv.Key { return kv.Key{Space: c.space, Name: name} }
+
+func (c *Counter) rider(kind kv.StepKind, key string, amount int64) kv.Rider {
+	return kv.Rider{Kind: kind, Number: uint64(amount), Write: kv.Write{Key: c.key(key)}}
+}
 
 func (c *Counter) describe(key string, err error) error {
 	if err == nil {

@@ -104,9 +104,10 @@ func putInTxn[T any](o *operation, d *Declaration, key string, value T) error {
 		return err
 	}
 	session := o.Session
+	fresh, freshErr := guard(func([]byte) ([]byte, error) { return d.write(data, 0, stored{}, session.use(d), true) }, nil)
 	replace := func(old []byte) ([]byte, error) {
 		if old == nil {
-			return d.write(data, 0, stored{}, session.use(d), true)
+			return fresh, freshErr
 		}
 		return d.edit(old, session.use(d), true, func(stored any) error {
 			copied, err := d.forms[0].decode(data)
@@ -116,14 +117,19 @@ func putInTxn[T any](o *operation, d *Declaration, key string, value T) error {
 			return err
 		})
 	}
-	return o.txn.Start(o.writer(), d.key(key), func(op *txn.Op) error {
-		return d.describe(key, lockAndEdit(op, kv.Record{}, true, func(old []byte) ([]byte, error) { return guard(replace, old) }))
-	})
+	run := func(op *txn.Op) error {
+		return d.describe(key, lockAndEdit(op, op.Found, true, func(old []byte) ([]byte, error) { return guard(replace, old) }))
+	}
+	if freshErr != nil {
+		return o.txn.Start(o.writer(), d.key(key), run)
+	}
+	return o.txn.StartWith(o.writer(), kv.Rider{Kind: kv.StepSwap, Write: kv.Write{Key: d.key(key), Value: fresh}}, run)
 }
 
 func (o *operation) deleteInTxn(key kv.Key) error {
-	return o.txn.Start(o.writer(), key, func(op *txn.Op) error {
-		_, _, err := op.Swap(kv.Write{Always: true, Delete: true})
+	deletion := kv.Write{Key: key, Always: true, Delete: true}
+	return o.txn.StartWith(o.writer(), kv.Rider{Kind: kv.StepSwap, Write: deletion}, func(op *txn.Op) error {
+		_, _, err := op.Swap(deletion)
 		return err
 	})
 }

@@ -62,6 +62,9 @@ func (s *watchedStore) Step(ctx context.Context, w kv.Write, step kv.Step) (kv.A
 	return answer, err
 }
 
+// LikelyOwner implements kv.Locator.
+func (s *watchedStore) LikelyOwner(slot int) uint8 { return kv.LikelyOwner(s.Store, slot) }
+
 func (s *watchedStore) note(key kv.Key, waited time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -27,6 +27,8 @@ type Op struct {
 	place  int // in branch.keys
 	before chan struct{}
 	done   chan struct{}
+	// Found is the record to which its first step has lost, as a rider. It is a guess.
+	Found kv.Record
 }
 
 // Do runs an operation, and returns its error.
@@ -45,11 +47,15 @@ func (s *Scope) Start(by kv.Writer, key kv.Key, run func(*Op) error) error {
 	if err := op.queue(false); err != nil {
 		return err
 	}
-	go func() {
-		growStack(0)
-		op.finish(false, op.run(run))
-	}()
+	go op.complete(run)
 	return nil
+}
+
+// complete is the goroutine of an operation that nobody waits for.
+func (op *Op) complete(run func(*Op) error) {
+	growStack(0)
+	op.finish(false, op.run(run))
+	op.scope.send() // It may have taken no step.
 }
 
 // growStack gives a new goroutine the stack that a step needs, while there are no frames to copy.
@@ -79,6 +85,7 @@ func (s *Scope) Flush(ctx context.Context) error {
 }
 
 func (b *branch) await(ctx context.Context) error {
+	b.send()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for i := range len(b.keys) {
@@ -177,6 +184,7 @@ func (op *Op) queue(awaited bool) error {
 
 func (op *Op) run(run func(*Op) error) error {
 	if op.before != nil {
+		op.scope.send()
 		<-op.before
 	}
 	if err := op.scope.begin(op.ctx, op.by); err != nil {
@@ -221,7 +229,7 @@ func (op *Op) willLock(bytes int) error {
 // Get reads the record without locking it.
 func (op *Op) Get() (kv.Record, error) {
 	s := op.scope
-	record, locked, err := s.id.Get(op.ctx, &s.store, op.key)
+	record, locked, err := s.id.Get(op.ctx, &s.carrier, op.key)
 	if err != nil || locked {
 		return record, s.abort(err)
 	}
@@ -231,7 +239,7 @@ func (op *Op) Get() (kv.Record, error) {
 // Guess reads the record for a Swap that follows. Nothing else may depend on it, since it is not checked.
 func (op *Op) Guess() (kv.Record, error) {
 	s := op.scope
-	record, _, err := s.id.Get(op.ctx, &s.store, op.key)
+	record, _, err := s.id.Get(op.ctx, &s.carrier, op.key)
 	return record, s.abort(err)
 }
 
@@ -241,18 +249,19 @@ func (op *Op) Lock() (kv.Record, error) {
 		return kv.Record{}, err
 	}
 	s := op.scope
-	record, err := s.id.Lock(op.ctx, &s.store, op.by, op.key)
+	record, err := s.id.Lock(op.ctx, &s.carrier, op.by, op.key)
 	return record, s.abort(err)
 }
 
 // Swap locks and writes the record if it has the revision w.If. Otherwise it returns the record, as Guess does.
+// A winner may not learn its revision.
 func (op *Op) Swap(w kv.Write) (_ kv.Record, won bool, _ error) {
 	if err := op.willLock(len(w.Value)); err != nil {
 		return kv.Record{}, false, err
 	}
 	s := op.scope
 	w.Key, w.Version, w.Holder = op.key, op.by.Version, op.by.Holder
-	record, won, _, err := s.id.Swap(op.ctx, &s.store, w)
+	record, won, _, err := s.id.Swap(op.ctx, &s.carrier, w)
 	switch {
 	case err != nil:
 		return record, false, s.abort(err)
@@ -268,7 +277,7 @@ func (op *Op) Take(amount int64) (taken bool, _ error) {
 		return false, err
 	}
 	s := op.scope
-	taken, short, err := s.id.Take(op.ctx, &s.store, op.by, op.key, amount)
+	taken, short, err := s.id.Take(op.ctx, &s.carrier, op.by, op.key, amount)
 	switch {
 	case err != nil:
 		return false, s.abort(err)
@@ -284,7 +293,7 @@ func (op *Op) Give(amount int64) error {
 		return err
 	}
 	s := op.scope
-	err := s.id.Give(op.ctx, &s.store, op.by, op.key, amount)
+	err := s.id.Give(op.ctx, &s.carrier, op.by, op.key, amount)
 	if errors.Is(err, kv.ErrOverflow) {
 		return err
 	}
@@ -294,6 +303,6 @@ func (op *Op) Give(amount int64) error {
 // Count is kv.Txn.Count.
 func (op *Op) Count() (least, most int64, _ error) {
 	s := op.scope
-	least, most, err := s.id.Count(op.ctx, &s.store, op.key)
+	least, most, err := s.id.Count(op.ctx, &s.carrier, op.key)
 	return least, most, s.abort(err)
 }

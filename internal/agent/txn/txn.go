@@ -43,8 +43,9 @@ var (
 
 // A branch is what one process knows of a transaction, during one handler, method or body.
 type branch struct {
-	id    kv.Txn
-	store queuedStore
+	id      kv.Txn
+	store   queuedStore
+	carrier carrier
 	// ctx bounds the writes that nobody waits for, which may outlast the local call that made them.
 	ctx      context.Context
 	deadline time.Time
@@ -56,6 +57,9 @@ type branch struct {
 	begun bool
 	keys  []usedKey
 	bytes int
+	// unsent are the writes that wait for a step to carry them, until overdue.
+	unsent  []unsentWrite
+	overdue *time.Timer
 	// broken is the first reason why the transaction cannot be decided.
 	broken error
 
@@ -91,7 +95,7 @@ func New(ctx context.Context, store kv.Store) *Scope {
 
 func newBranch(ctx context.Context, store kv.Store, id kv.Txn, left time.Duration) *Scope {
 	b := &branch{id: id, store: queuedStore{store, ctx}, ctx: ctx, deadline: time.Now().Add(left)}
-	b.root.branch = b
+	b.root.branch, b.carrier = b, carrier{&b.store, b}
 	return &b.root
 }
 

@@ -61,7 +61,7 @@ func newLink(client *Client, m *Map, shard int) *link {
 		client: client, id: m.ID(shard), shard: shard, incarnation: client.incarnation ^ uint64(shard)<<shardShift,
 		places: make(chan struct{}, maxUnderWay),
 	}
-	l.relays.client, l.relays.shard, l.relays.incarnation = client, l.id, l.incarnation
+	l.relays = listener{client: client, shard: l.id, incarnation: l.incarnation, waiting: map[uint64]expected{}}
 	for range maxUnderWay {
 		l.leave()
 	}

@@ -25,13 +25,12 @@ type listener struct {
 
 	mu            sync.Mutex
 	servers       []string
-	subscriptions *subscriptions // nil until a write needs them
-	waiting       []expected     // about in order of sequence
+	subscriptions *subscriptions      // nil until a write needs them
+	waiting       map[uint64]expected // by sequence
 }
 
 // expected is a write that has asked for a receipt.
 type expected struct {
-	sequence uint64
 	call     *rpc.Detour
 	received bool
 	revision uint64
@@ -67,7 +66,7 @@ func (l *listener) expect(conn *rpc.Conn, sequence uint64) *rpc.Detour {
 		return nil
 	}
 	call := conn.NewDetour()
-	l.waiting = append(l.waiting, expected{sequence: sequence, call: call})
+	l.waiting[sequence] = expected{call: call}
 	return call
 }
 
@@ -138,16 +137,10 @@ func (l *listener) receive(r Receipt) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if at := l.find(r.Sequence); at >= 0 {
-		w := &l.waiting[at]
-		w.received, w.revision = true, r.Revision
+	if w, waits := l.waiting[r.Sequence]; waits {
+		l.waiting[r.Sequence] = expected{call: w.call, received: true, revision: r.Revision}
 		w.call.Answer(nil)
 	}
-}
-
-// find is called with mu held.
-func (l *listener) find(sequence uint64) int {
-	return slices.IndexFunc(l.waiting, func(w expected) bool { return w.sequence == sequence })
 }
 
 // swap sends a write once to the leader, and returns the receipt or the reply, whichever comes first.
@@ -165,9 +158,8 @@ func (l *listener) swap(a *attempts, p *path, r *Request, probe time.Duration) (
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	at := l.find(r.Sequence)
-	w := l.waiting[at]
-	l.waiting = slices.Delete(l.waiting, at, at+1)
+	w := l.waiting[r.Sequence]
+	delete(l.waiting, r.Sequence)
 	if w.received {
 		return Answer{Record: Record{Revision: w.revision}}, nil
 	}

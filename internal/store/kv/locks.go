@@ -109,7 +109,7 @@ func Unblock(ctx context.Context, s Store, key Key, waiters []Txn) (aborted []Tx
 func scatter(ctx context.Context, s Store, kind StepKind, locks []Lock, place func(Lock) Key) ([]Fate, error) {
 	groups := map[uint8][]int{}
 	for i, l := range locks {
-		owner := likelyOwner(s, place(l).Slot())
+		owner := LikelyOwner(s, place(l).Slot())
 		groups[owner] = append(groups[owner], i)
 	}
 	fates := make([]Fate, len(locks))
@@ -134,13 +134,6 @@ func scatter(ctx context.Context, s Store, kind StepKind, locks []Lock, place fu
 		})
 	}
 	return fates, all.Wait()
-}
-
-func likelyOwner(s Store, slot int) uint8 {
-	if c, ok := s.(*Client); ok && c.routes.Load().owner != nil {
-		return c.routes.Load().owner[slot]
-	}
-	return 0
 }
 
 // AppendLocks appends the encoding of at most MaxLocks locks.

@@ -18,6 +18,8 @@ type Step struct {
 	Writes []Write
 	// Locks are those to ask about or to resolve. The answer has a Fate for each.
 	Locks []Lock
+	// Riders are further steps, for Carry.
+	Riders []Rider
 }
 
 // A StepKind says what a Step does.
@@ -88,7 +90,7 @@ func (s *Step) validate(w *Write) error {
 	case s.Kind == StepBegin && w.Key.Slot() != s.Txn.Slot, ends && w.Key != s.Txn.Key():
 		return fmt.Errorf("%w: a transaction begins and ends in its own slot", ErrInvalid)
 	}
-	err, size := w.Validate(), 0
+	err, size := cmp.Or(w.Validate(), s.validateRiders()), 0
 	for _, key := range s.Keys {
 		err = cmp.Or(err, key.Validate())
 	}
@@ -104,7 +106,7 @@ func (s *Step) validate(w *Write) error {
 }
 
 func (s *Step) append(buf []byte) []byte {
-	buf = s.Txn.Append(field.AppendUints(buf, uint64(s.Kind), s.Number))
+	buf = appendRiders(s.Txn.Append(field.AppendUints(buf, uint64(s.Kind), s.Number)), s.Riders)
 	buf = field.AppendUints(AppendLocks(AppendKeys(buf, s.Keys), s.Locks), uint64(len(s.Writes)))
 	for _, w := range s.Writes {
 		// The value is kept apart, so that it is copied only once.
@@ -116,7 +118,8 @@ func (s *Step) append(buf []byte) []byte {
 }
 
 func readStep(in *field.Reader) (*Step, error) {
-	s := &Step{Kind: StepKind(in.Int(int(StepResolve))), Number: in.Uint(), Txn: ReadTxn(in), Keys: ReadKeys(in), Locks: readLocks(in)}
+	s := &Step{Kind: StepKind(in.Int(int(StepResolve))), Number: in.Uint(), Txn: ReadTxn(in)}
+	s.Riders, s.Keys, s.Locks = readRiders(in), ReadKeys(in), readLocks(in)
 	for range in.Int(MaxTxnKeys) {
 		var bare Request
 		if err := bare.Parse(in.Bytes()); err != nil {

@@ -39,6 +39,8 @@ type Batch struct {
 	// elapsed is the time that was seen to pass since the last batch, and wall the time since 1970, or 0.
 	elapsed, wall time.Duration
 
+	// Reserved, if it is set, names the keys that no rider may lock.
+	Reserved func(kv.Key) bool
 	// Transacted says that the batch has had a step of a transaction or on a counter.
 	Transacted bool
 	// Freed are the keys on which it may have unblocked an operation.

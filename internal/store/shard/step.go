@@ -13,19 +13,27 @@ func (v *View) fetchForSteps(requests []*kv.Request) {
 			keys = append(keys, recordKey(k), lockKey(k, t))
 		}
 	}
+	addLock := func(t kv.Txn, k kv.Key) {
+		switch {
+		case k.Space == kv.TxnSpace || !v.serves(k.Slot()):
+		case v.hasLocks(k):
+			keys = append(keys, lockKey(k, t))
+		default:
+			v.rows[lockKey(k, t)] = nil
+		}
+	}
 	for _, r := range requests {
 		step := r.Step
 		if step == nil || step.OnQueue() {
 			continue
 		}
-		switch {
-		case step.Kind == kv.StepBegin:
+		if step.Kind == kv.StepBegin {
 			keys = append(keys, recordKey(step.Txn.Key()))
-		case r.Key.Space == kv.TxnSpace || len(step.Locks) > 0 || !v.serves(r.Key.Slot()):
-		case v.hasLocks(r.Key):
-			keys = append(keys, lockKey(r.Key, step.Txn))
-		default:
-			v.rows[lockKey(r.Key, step.Txn)] = nil
+		} else if len(step.Locks) == 0 {
+			addLock(step.Txn, r.Key)
+		}
+		for i := range step.Riders {
+			addLock(step.Txn, step.Riders[i].Key)
 		}
 		for _, k := range step.Keys {
 			add(step.Txn, k)
@@ -74,6 +82,9 @@ func (b *Batch) step(r *kv.Request, s *session) (answer kv.Answer) {
 		return kv.Answer{Status: kv.OldFormat}
 	}
 	b.head.used, b.Transacted = true, true
+	if len(r.Step.Riders) > 0 {
+		return b.carry(r)
+	}
 	switch step := r.Step; step.Kind {
 	case kv.StepBegin:
 		return b.begin(r, s)

@@ -37,13 +37,20 @@ type View struct {
 // requests will need.
 func NewView(reader engine.Reader, requests []*kv.Request) *View {
 	keys := append(make([]string, 0, 3+2*len(requests)), headKey, settingsKey, generationKey)
+	more := 0 // about how many rows the steps will add
 	for i, r := range requests {
 		keys = append(keys, recordKey(r.Key))
+		if r.Step != nil {
+			for j := range r.Step.Riders {
+				keys = append(keys, recordKey(r.Step.Riders[j].Key))
+			}
+			more += 1 + len(r.Step.Riders) + 2*len(r.Step.Keys) + 2*len(r.Step.Locks)
+		}
 		if r.Client != 0 && (i == 0 || r.Client != requests[i-1].Client) {
 			keys = append(keys, numberedKey(sessionTag, r.Client))
 		}
 	}
-	v := &View{reader: reader, rows: make(map[string][]byte, len(keys))}
+	v := &View{reader: reader, rows: make(map[string][]byte, len(keys)+more)}
 	v.fetch(keys)
 	v.check(headKey, v.head.parse(v.rows[headKey]))
 	var err error

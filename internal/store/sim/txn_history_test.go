@@ -172,9 +172,13 @@ func (h *txnHistory) transact(ctx context.Context, s kv.Store, e event, between 
 		return
 	}
 	d := kv.Decision{Discard: e.discarded, Writes: []kv.Write{{Key: claim.Key, If: r.Revision, Value: []byte("decided")}}}
+	riding := &pillion{Store: s}
 	for i := range e.actions {
 		between()
-		if h.act(ctx, s, t, &e.actions[i], &d) != nil {
+		if began%2 == 0 {
+			riding.next = h.riderOf(e.actions[i+1:])
+		}
+		if h.act(ctx, riding, t, &e.actions[i], &d) != nil {
 			_ = t.Abort(ctx, s, d.Keys)
 			return
 		}
