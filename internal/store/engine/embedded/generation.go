@@ -136,7 +136,7 @@ func (g *generation) write(batch *pebble.Batch, pause func()) error {
 	for _, lane := range &g.lanes {
 		lasting := slices.DeleteFunc(slices.Clone(lane), func(number int32) bool { return g.versions[number].undoneAt != 0 })
 		// The database flushes a batch in order of key, which is much cheaper if the rows lie in that order.
-		for i, number := range sortRun(g.rowLog, lasting) {
+		for i, number := range sortRun(g.rowLog, lasting, pause) {
 			if i%pauseEvery == pauseEvery-1 {
 				pause()
 			}

@@ -74,13 +74,14 @@ func (g *generation) sortedRuns(first int, rows rowLog, lane []int32) (runs []so
 	}
 	more := slices.Clip(runs)
 	for len(more) < min(whole, len(runs)+runsPerScan+(whole-len(runs))/sortShare) {
-		more = append(more, sortRun(rows, lane[len(more)*runLength:][:runLength]))
+		more = append(more, sortRun(rows, lane[len(more)*runLength:][:runLength], func() {}))
 	}
 	g.sorted[first].Store(&more)
 	return more
 }
 
-func sortRun(rows rowLog, numbers []int32) sortedRun {
+// sortRun calls pause now and then.
+func sortRun(rows rowLog, numbers []int32, pause func()) sortedRun {
 	type keyed struct {
 		key    []byte
 		number int32
@@ -90,7 +91,14 @@ func sortRun(rows rowLog, numbers []int32) sortedRun {
 		key, _ := rows.row(number)
 		all[i] = keyed{key, number}
 	}
-	slices.SortFunc(all, func(a, b keyed) int { return cmp.Or(bytes.Compare(a.key, b.key), cmp.Compare(b.number, a.number)) })
+	compared := 0
+	slices.SortFunc(all, func(a, b keyed) int {
+		compared++
+		if compared%runLength == 0 {
+			pause()
+		}
+		return cmp.Or(bytes.Compare(a.key, b.key), cmp.Compare(b.number, a.number))
+	})
 	all = slices.CompactFunc(all, func(a, b keyed) bool { return bytes.Equal(a.key, b.key) })
 	run := make(sortedRun, len(all))
 	for i, k := range all {
