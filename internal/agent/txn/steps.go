@@ -54,8 +54,11 @@ func (s *Scope) Start(by kv.Writer, key kv.Key, run func(*Op) error) error {
 // complete is the goroutine of an operation that nobody waits for.
 func (op *Op) complete(run func(*Op) error) {
 	growStack(0)
-	op.finish(false, op.run(run))
-	op.scope.send() // It may have taken no step.
+	err := op.run(run)
+	op.finish(false, err)
+	if err != nil {
+		op.scope.send() // It may have taken no step.
+	}
 }
 
 // growStack gives a new goroutine the stack that a step needs, while there are no frames to copy.

@@ -80,8 +80,8 @@ func (r *rows) Clock() engine.Reading {
 	return engine.Reading{Clock: 1, Time: time.Duration(*r.turns) * turnTakes, Exact: true}
 }
 
-func (s *schedule) batch(index int, work func(*shard.Batch)) {
-	b := shard.NewBatch(s.rows[index], nil)
+func (s *schedule) batch(index int, work func(*shard.Batch), requests ...*kv.Request) {
+	b := shard.NewBatch(s.rows[index], requests)
 	work(b)
 	changes, _, err := b.Finish()
 	if err != nil {
@@ -163,7 +163,7 @@ func (s *schedule) deliver(encoded []byte, reads bool) (answer kv.Answer) {
 		if len(b.Ended) > 0 && !s.fault(3) {
 			s.spawn(func(a *actor) { _ = kv.Conclude(s.Context(), a, b.Ended) })
 		}
-	})
+	}, &r)
 	return answer
 }
 
