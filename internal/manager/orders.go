@@ -17,6 +17,10 @@ import (
 // reportsPerSecond bounds the reports of a large fleet.
 const reportsPerSecond = 300
 
+// Every machine is told of each owner of keys that starts, and rebuilds its routes beside its requests.
+// So a version that is not ready has its peers listed once in listingGap for each machine of the fleet.
+const listingGap = 3 * time.Millisecond
+
 // The dispatcher builds every node's orders from the latest plans and statuses.
 // It never waits for a planner, so a dead machine leaves its peers' lists at once.
 type dispatcher struct {
@@ -40,6 +44,9 @@ type dispatch struct {
 	spread       binaryDistribution
 	replacements replace.Scheduler
 	restarting   map[int]time.Time
+	// listed is the routes with which the directory was last updated, at listedAt.
+	listed   *control.Routes
+	listedAt time.Time
 }
 
 func (d *dispatcher) pass() time.Duration {
@@ -126,7 +133,7 @@ func (d *dispatcher) prepare(state *rollout.State, placers []*placer, snapshot f
 		}
 		d.replaceSick(v, snapshot.Nodes)
 		v.directory.Locate(sites)
-		v.directory.Update(v.plan, staged.Stage, reachable(release, snapshot.Nodes))
+		v.listPeers(staged.Stage, placement.Ready, snapshot.Nodes)
 		if staged.Version == state.Serving.Version {
 			d.logRestarts(v)
 		}
@@ -139,6 +146,17 @@ func (d *dispatcher) prepare(state *rollout.State, placers []*placer, snapshot f
 	d.versions = versions
 	d.reportConditions(placers, ready)
 	return ready
+}
+
+// listPeers updates the directory, unless that can wait for a later pass.
+func (v *dispatch) listPeers(stage control.Stage, ready bool, nodes []fleet.Node) {
+	recent := time.Since(v.listedAt) < time.Duration(len(nodes))*listingGap
+	patient := stage == control.Starting && !ready && !v.common.Urgent
+	if recent && patient && v.listed == v.plan.Routes {
+		return
+	}
+	v.listed, v.listedAt = v.plan.Routes, time.Now()
+	v.directory.Update(v.plan, stage, reachable(v.common.Release, nodes))
 }
 
 func (v *dispatch) orders(node control.Machine, chores assignments) control.VersionOrders {
