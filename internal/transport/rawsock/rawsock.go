@@ -157,6 +157,12 @@ func (c *Conn) noteAnswered() {
 	}
 }
 
+// DelayFirstAcknowledgements has a TCP socket that is about to connect, or the connections of one that
+// listens, acknowledge each step of their opening with the next. Linux would send a packet for each.
+func DelayFirstAcknowledgements(socket syscall.RawConn) {
+	_ = socket.Control(delayAcknowledgements) // it fails only once closed
+}
+
 // Close waits for a TryWrite, whose descriptor might otherwise be another socket's by the time that it is used.
 func (c *Conn) Close() error {
 	c.direct.Lock()

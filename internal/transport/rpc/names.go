@@ -7,9 +7,11 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/transport/rawsock"
 )
 
 const (
@@ -124,7 +126,10 @@ func (c *nameCache) dial(ctx context.Context, from netip.Addr, address string) (
 	defer cancel()
 	conns, failures := make(chan net.Conn), make(chan error, len(ips))
 	try := func(ip netip.Addr) {
-		var dialer net.Dialer
+		dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
+			rawsock.DelayFirstAcknowledgements(socket)
+			return nil
+		}}
 		if from.IsValid() && from.Is4() == ip.Is4() {
 			dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(from, 0))
 		}

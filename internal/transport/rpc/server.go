@@ -12,6 +12,7 @@ import (
 	"github.com/placewell/placewell/internal/transport/buffer"
 	"github.com/placewell/placewell/internal/transport/datagram"
 	"github.com/placewell/placewell/internal/transport/pki"
+	"github.com/placewell/placewell/internal/transport/rawsock"
 )
 
 // Handler runs one call. It may append its answer to reply, or return bytes of
@@ -103,6 +104,11 @@ func (s *Server) Serve(listener net.Listener) error {
 		listener.Close()
 	}
 	s.mu.Unlock()
+	if tcp, ok := listener.(*net.TCPListener); ok {
+		if socket, err := tcp.SyscallConn(); err == nil {
+			rawsock.DelayFirstAcknowledgements(socket)
+		}
+	}
 	for {
 		conn, err := listener.Accept()
 		if err == nil {

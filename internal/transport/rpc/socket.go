@@ -86,18 +86,18 @@ func (s *socket) checkUser() error {
 	return nil
 }
 
-// startTLS shakes hands as side, which is tls.Client or tls.Server.
+// startTLS shakes hands as side, which is tls.Client or tls.Server. It takes config over.
 func (s *socket) startTLS(side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) error {
-	config = config.Clone()
-	config.DynamicRecordSizingDisabled = true
-	s.secure = side(s, config)
-	if err := s.secure.Handshake(); err != nil {
-		return err
+	// Once the peer's certificate is verified, the handshake awaits no answer to what it writes.
+	// So the client's last records can wait, and leave in one packet with its greeting.
+	config.VerifyConnection = func(tls.ConnectionState) error {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.collecting = true
+		return nil
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.collecting = true
-	return nil
+	s.secure = side(s, config)
+	return s.secure.Handshake()
 }
 
 // guard returns an error if the peer's certificate is revoked, and otherwise has the socket closed when it is.
