@@ -33,7 +33,7 @@ var ErrDelete = table.ErrDelete
 // ErrExists is the cause of Insert's error if the key has a record.
 var ErrExists = table.ErrExists
 
-// ErrBadCursor is the cause of Scan's error if its cursor is malformed.
+// ErrBadCursor is the cause of an error if a cursor is malformed.
 var ErrBadCursor = table.ErrBadCursor
 
 type declaration = table.Declaration

@@ -40,6 +40,12 @@ func showTables(out io.Writer, tables []schema.Summary) {
 		if t.KeepFor > 0 {
 			fmt.Fprintf(out, "  a record is deleted %v after its last write\n", t.KeepFor)
 		}
+		for _, index := range t.Indexes {
+			fmt.Fprintf(out, "  it has an index by %s\n", index)
+		}
+		if t.Reindexing {
+			fmt.Fprintln(out, "  a new index has yet to be filled, or a former one's entries to be deleted")
+		}
 		if len(t.Carried) > 0 {
 			fmt.Fprintf(out, "  it carries fields that the program does not declare: %s\n", strings.Join(t.Carried, ", "))
 		}

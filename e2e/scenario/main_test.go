@@ -49,6 +49,7 @@ func buildAndEnter() error {
 		"nophone": unruly, "rebuilt": unruly, "moody": moody, "renamed": moody, "moved": moody, "resumable": moody, "split": moody,
 		"carrier": "./testdata/carrier", "expiring": unruly,
 		"errands": errands, "converted": errands, "swept": errands, "taskless": errands,
+		"indexed": "./testdata/orders", "unindexed": "./testdata/orders",
 	} {
 		build := exec.Command("go", "build", "-ldflags=-w -X main.shape="+name, "-o", filepath.Join(dir, name), pkg)
 		if name == "placewell" {

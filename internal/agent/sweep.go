@@ -10,6 +10,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/notice"
+	"github.com/placewell/placewell/internal/cluster/schema"
 )
 
 // A sweeper makes the attempts to sweep one table.
@@ -30,14 +31,26 @@ func (a *Agent) newSweeper(name string) *sweeper {
 }
 
 func (s *sweeper) sweep(ctx context.Context) error {
+	consequence := "old forms stay in the table"
+	if name, ok := schema.Reindexes(s.table); ok {
+		consequence = "a new index cannot be read"
+		s.agent.notices.Raise(s.filling(), fmt.Sprintf("the indexes of table %q are being filled or pruned; a new one refuses reads until it is full", name))
+	}
 	err := s.agent.session.Sweep(ctx, s.table)
 	if errors.Is(err, table.ErrBadRecord) {
 		cause, _, _ := strings.Cut(s.agent.config.Settings.Hide(err).Error(), "\n") // The log has a panic's stack.
-		s.agent.notices.Raise(s.about, fmt.Sprintf("old forms stay in the table; %s", cause))
+		s.agent.notices.Raise(s.about, consequence+"; "+cause)
 		sleep.For(ctx, s.rest.Next())
 	}
 	return err
 }
 
 // end clears the notice, since the sweep has finished or is no longer this process's.
-func (s *sweeper) end() { s.agent.notices.Clear(s.about) }
+func (s *sweeper) end() {
+	s.agent.notices.Clear(s.about)
+	s.agent.notices.Clear(s.filling())
+}
+
+func (s *sweeper) filling() notice.Subject {
+	return notice.Subject{Kind: "index_filling", Job: s.about.Job}
+}

@@ -16,6 +16,7 @@ func init() {
 	travel.DeclareSentinel(table.ErrDelete)
 	travel.DeclareSentinel(table.ErrBadCursor)
 	travel.DeclareSentinel(table.ErrExists)
+	travel.DeclareSentinel(table.ErrIndexIncomplete)
 	travel.DeclareSentinel(table.ErrNotEnough)
 	travel.DeclareSentinel(txn.ErrTooLarge)
 	travel.DeclareType(reflect.TypeFor[*table.Shortage]())

@@ -150,7 +150,7 @@ func (s *Store) Drain() {
 	}
 }
 
-// Settle drains, closes the rollback window and finishes any sweep, as a cluster does an hour
+// Settle drains, closes the rollback window and finishes any sweep or filling of an index, as a cluster does an hour
 // after the old version exits. The next deploy of a two-way conversion writes the new schema, and once
 // that one has settled, no version needs the conversion.
 func (s *Store) Settle() {

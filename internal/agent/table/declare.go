@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/outcome"
@@ -42,14 +43,16 @@ type Conversion struct {
 	Options Options
 }
 
-// A Declaration is one table as this program sees it. It is immutable. It has no
+// A Declaration is one table as this program sees it. It is immutable once it is in use. It has no
 // exported methods, so that a public type can embed it.
 type Declaration struct {
 	schema schema.Table
 	// forms matches schema.Forms, and conversions[i] joins forms i and i+1.
 	forms       []*format
 	conversions []Conversion
+	indexes     []*Index
 	err         error
+	inUse       atomic.Bool
 }
 
 // Any is implemented by whatever embeds a *Declaration.
@@ -158,6 +161,8 @@ func Describe(tables []Any) ([]schema.Table, error) {
 			described = slices.Insert(described, i, d.schema)
 		case described[i].KeepFor != d.schema.KeepFor:
 			problems = append(problems, fmt.Errorf("table %q is declared twice, with a different state.KeepFor", d.schema.Name))
+		case !slices.Equal(described[i].Indexes, d.schema.Indexes):
+			problems = append(problems, fmt.Errorf("table %q is declared twice, with different indexes", d.schema.Name))
 		case !described[i].Equal(d.schema):
 			problems = append(problems, fmt.Errorf("table %q is declared twice, differently: as %s and as %s",
 				d.schema.Name, described[i].Forms[0].Label, d.forms[0].Label))

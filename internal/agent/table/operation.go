@@ -35,7 +35,11 @@ func enter(ctx context.Context, d *Declaration, key string, write bool) (operati
 	case len(key) > kv.MaxName:
 		return operation{}, longKey(key)
 	}
-	return s.enter(ctx, write)
+	o, err := s.enter(ctx, write)
+	if err == nil && write {
+		err = o.endEpochs(ctx, d)
+	}
+	return o, err
 }
 
 // enterSession is enter for an operation on no table.

@@ -19,7 +19,7 @@ const (
 )
 
 // ErrBadCursor marks a cursor that no scan gave.
-var ErrBadCursor = errors.New("the cursor does not come from Scan")
+var ErrBadCursor = errors.New("the cursor does not come from an earlier page")
 
 var errPageFull = errors.New("the page is full")
 
@@ -43,7 +43,7 @@ func Scan[T any](ctx context.Context, d *Declaration, cursor string, limit int, 
 		last, count, size = key, count+1, size+len(key)+len(record.Value)
 		return nil
 	}
-	switch after, valid := parseCursor(cursor); {
+	switch after, valid := parseCursor(cursorMark, cursor); {
 	case err != nil:
 	case s.txn != nil:
 		err = errors.New("a transaction cannot scan, since a scan is no snapshot; use state.Outside")
@@ -65,8 +65,8 @@ func Scan[T any](ctx context.Context, d *Declaration, cursor string, limit int, 
 	return "", outcome.Note(ctx, fmt.Errorf("scanning table %q: %w", d.schema.Name, err))
 }
 
-func parseCursor(cursor string) (after string, valid bool) {
-	encoded, marked := strings.CutPrefix(cursor, cursorMark)
+func parseCursor(mark, cursor string) (after string, valid bool) {
+	encoded, marked := strings.CutPrefix(cursor, mark)
 	key, err := base64.RawURLEncoding.DecodeString(encoded)
 	return string(key), marked && err == nil && len(key) <= kv.MaxName
 }

@@ -68,6 +68,8 @@ type Session struct {
 	policy   atomic.Pointer[schema.Policy]
 	version  atomic.Uint64
 	cache    recordCache
+	// reached is a set of reachedState.
+	reached sync.Map
 	// ctx bounds the writes that are made for several callers.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -84,6 +86,7 @@ func NewSession(config Config) *Session {
 	s := &Session{config: config, declared: map[*Declaration]bool{}, pipelines: map[pipelineKey]*pipeline{}}
 	for _, t := range config.Tables {
 		s.declared[t.declaration()] = true
+		t.declaration().inUse.Store(true)
 	}
 	s.SetVersion(config.Version)
 	s.ctx, s.cancel = context.WithCancel(context.Background())

@@ -18,20 +18,26 @@ import (
 const choreBytes = 512 << 10
 
 // ErrBadRecord marks a sweep that met a record which the program cannot rewrite. Another try will fail alike.
-var ErrBadRecord = errors.New("the record cannot be converted")
+var ErrBadRecord = errors.New("the record cannot be converted or indexed")
 
 // Sweep brings each record of the named table to the schema that this version writes, and takes
 // the erased fields out of it. It goes on from where an earlier call stopped. A record that cannot be
 // rewritten fails the sweep, but does not hold up the others.
-func (s *Session) Sweep(ctx context.Context, name string) error {
+//
+// The name may instead be one of those that schema.Reindexes knows.
+func (s *Session) Sweep(ctx context.Context, name string) (err error) {
+	name, reindexes := schema.Reindexes(name)
 	i := slices.IndexFunc(s.config.Tables, func(t Any) bool { return t.declaration().schema.Name == name })
 	if i < 0 {
 		return fmt.Errorf("sweeping table %q: this program does not declare it", name)
 	}
 	d := s.config.Tables[i].declaration()
 	w := &sweep{session: s, table: d}
-	task := walk.Task{Name: "sweep", Space: name, Round: cmp.Or(s.use(d).Since, s.version.Load()), Version: s.version.Load()}
-	err := walk.Resume(ctx, s.config.Store, task, w.step)
+	if use, version := s.use(d), s.version.Load(); reindexes {
+		err = reindexing{w, use, version}.run(ctx)
+	} else {
+		err = walk.Resume(ctx, s.config.Store, walk.Task{Name: "sweep", Space: name, Round: cmp.Or(use.Since, version), Version: version}, w.step)
+	}
 	if w.first != nil {
 		return fmt.Errorf("sweeping: %d records were not rewritten, the first in %w", w.bad, w.first)
 	}
@@ -52,8 +58,8 @@ type sweep struct {
 
 // step is a walk.Step.
 func (w *sweep) step(ctx context.Context, from kv.Listing, end int) (next kv.Listing, unfinished bool, err error) {
-	page, err := w.session.config.Store.List(ctx, from)
-	entries := slices.DeleteFunc(page.Entries, func(e kv.Entry) bool { return page.Key(e).Slot() >= end })
+	page, err := w.list(ctx, from, end)
+	entries := page.Entries
 	for len(entries) > 0 && err == nil {
 		var changed []kv.Entry
 		for size := 0; len(entries) > 0 && size < choreBytes; entries = entries[1:] {
@@ -78,6 +84,13 @@ func (w *sweep) step(ctx context.Context, from kv.Listing, end int) (next kv.Lis
 	return page.Next, unfinished, err
 }
 
+// list reads a page, without the slots from end on.
+func (w *sweep) list(ctx context.Context, from kv.Listing, end int) (kv.Page, error) {
+	page, err := w.session.config.Store.List(ctx, from)
+	page.Entries = slices.DeleteFunc(page.Entries, func(e kv.Entry) bool { return page.Key(e).Slot() >= end })
+	return page, err
+}
+
 // convert returns a record's new value, or counts it as bad.
 func (w *sweep) convert(e kv.Entry) (value []byte, converted bool) {
 	value, err := guard(func(old []byte) ([]byte, error) { return w.table.rewrite(old, w.session.use(w.table)) }, e.Value)
@@ -85,12 +98,16 @@ func (w *sweep) convert(e kv.Entry) (value []byte, converted bool) {
 		err = (&kv.Write{Key: w.table.key(e.Name), Value: value}).Validate()
 	}
 	if err != nil {
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		w.bad++
-		w.first = cmp.Or(w.first, w.table.describe(e.Name, fmt.Errorf("%w: %w", ErrBadRecord, err)))
+		w.noteBad(e.Name, err)
 	}
 	return value, err == nil
+}
+
+func (w *sweep) noteBad(key string, err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.bad++
+	w.first = cmp.Or(w.first, w.table.describe(key, fmt.Errorf("%w: %w", ErrBadRecord, err)))
 }
 
 // write returns the records that have changed since they were read, as they are now.

@@ -103,7 +103,9 @@ func Delete(ctx context.Context, d *Declaration, key string) error {
 	switch {
 	case err != nil:
 	case s.txn != nil:
-		err = s.deleteInTxn(d.key(key))
+		err = s.deleteInTxn(d, key)
+	case len(d.indexes) > 0:
+		err = s.updateIndexed(ctx, d, key, true, remove)
 	default:
 		began := time.Now()
 		_, _, err = s.swap(ctx, s.author, kv.Write{Key: d.key(key), Always: true, Delete: true})
@@ -148,9 +150,12 @@ func modify[T any](ctx context.Context, s operation, d *Declaration, key string,
 		}
 		return old, nil
 	}
-	if s.txn != nil {
-		err = s.updateInTxn(ctx, d.key(key), whole, apply)
-	} else {
+	switch {
+	case s.txn != nil:
+		err = s.updateInTxn(ctx, d, key, whole, apply)
+	case len(d.indexes) > 0:
+		err = s.updateIndexed(ctx, d, key, whole, apply)
+	default:
 		err = s.update(ctx, d.key(key), whole, apply)
 	}
 	switch {

@@ -22,16 +22,21 @@ func Atomically(ctx context.Context, body func(context.Context) error) error {
 	if err != nil {
 		return fmt.Errorf("starting a transaction: %w", err)
 	}
-	if s.Origin != nil {
-		ctx = rpc.QueueAs(ctx, s.Origin)
+	return s.transact(ctx, func(ctx context.Context, scope *txn.Scope) error { return scope.Run(ctx, body) })
+}
+
+// transact runs work in a new transaction, and decides that.
+func (o *operation) transact(ctx context.Context, work func(context.Context, *txn.Scope) error) error {
+	if o.Origin != nil {
+		ctx = rpc.QueueAs(ctx, o.Origin)
 	}
-	scope, returned := txn.New(ctx, s.config.Store), false
+	scope, returned := txn.New(ctx, o.config.Store), false
 	defer func() {
 		if !returned {
 			_ = scope.Abort(outcome.ErrPanicked) // The panic goes on.
 		}
 	}()
-	result := scope.Run(ctx, body)
+	result := work(ctx, scope)
 	returned = true
 
 	commit, err := enterSession(ctx, true)
@@ -40,7 +45,7 @@ func Atomically(ctx context.Context, body func(context.Context) error) error {
 	if err != nil {
 		return errors.Join(scope.Abort(err), ctx.Err())
 	}
-	if err := scope.Commit(ctx, s.writer(), result == nil); err != nil {
+	if err := scope.Commit(ctx, o.writer(), result == nil); err != nil {
 		return outcome.Note(ctx, err)
 	}
 	return result
@@ -85,15 +90,15 @@ func (o *operation) getInTxn(ctx context.Context, key kv.Key) (record kv.Record,
 }
 
 // updateInTxn reads the record first, unless it is likely to be absent.
-func (o *operation) updateInTxn(ctx context.Context, key kv.Key, likelyAbsent bool, change edit) error {
-	return o.txn.Do(ctx, o.writer(), key, func(op *txn.Op) (err error) {
+func (o *operation) updateInTxn(ctx context.Context, d *Declaration, key string, likelyAbsent bool, change edit) error {
+	return o.txn.Do(ctx, o.writer(), d.key(key), func(op *txn.Op) (err error) {
 		var guess kv.Record
 		if !likelyAbsent {
 			if guess, err = op.Guess(); err != nil {
 				return err
 			}
 		}
-		return lockAndEdit(op, guess, false, change)
+		return o.editInTxn(op, d, key, guess, false, change)
 	})
 }
 
@@ -118,16 +123,19 @@ func putInTxn[T any](o *operation, d *Declaration, key string, value T) error {
 		})
 	}
 	run := func(op *txn.Op) error {
-		return d.describe(key, lockAndEdit(op, op.Found, true, func(old []byte) ([]byte, error) { return guard(replace, old) }))
+		return d.describe(key, session.editInTxn(op, d, key, op.Found, true, func(old []byte) ([]byte, error) { return guard(replace, old) }))
 	}
-	if freshErr != nil {
+	if freshErr != nil || len(d.indexes) > 0 {
 		return o.txn.Start(o.writer(), d.key(key), run)
 	}
 	return o.txn.StartWith(o.writer(), kv.Rider{Kind: kv.StepSwap, Write: kv.Write{Key: d.key(key), Value: fresh}}, run)
 }
 
-func (o *operation) deleteInTxn(key kv.Key) error {
-	deletion := kv.Write{Key: key, Always: true, Delete: true}
+func (o *operation) deleteInTxn(d *Declaration, key string) error {
+	if session := o.Session; len(d.indexes) > 0 {
+		return o.txn.Start(o.writer(), d.key(key), func(op *txn.Op) error { return session.editInTxn(op, d, key, kv.Record{}, true, remove) })
+	}
+	deletion := kv.Write{Key: d.key(key), Always: true, Delete: true}
 	return o.txn.StartWith(o.writer(), kv.Rider{Kind: kv.StepSwap, Write: deletion}, func(op *txn.Op) error {
 		_, _, err := op.Swap(deletion)
 		return err

@@ -53,7 +53,7 @@ func (s *Scope) Start(by kv.Writer, key kv.Key, run func(*Op) error) error {
 
 // complete is the goroutine of an operation that nobody waits for.
 func (op *Op) complete(run func(*Op) error) {
-	growStack(0)
+	GrowStack(0)
 	err := op.run(run)
 	op.finish(false, err)
 	if err != nil {
@@ -61,11 +61,11 @@ func (op *Op) complete(run func(*Op) error) {
 	}
 }
 
-// growStack gives a new goroutine the stack that a step needs, while there are no frames to copy.
+// GrowStack gives a new goroutine the stack that a step needs, while there are no frames to copy.
 // Growing it bit by bit, deep in the store's client, took a sixth of a booking program's CPU.
 //
 //go:noinline
-func growStack(i int) byte {
+func GrowStack(i int) byte {
 	if i == 0 {
 		return 0 // The frame is as large on this path, which need not clear it.
 	}

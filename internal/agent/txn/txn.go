@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/outcome"
@@ -50,6 +51,8 @@ type branch struct {
 	ctx      context.Context
 	deadline time.Time
 
+	// spread is set once the transaction has been in two processes.
+	spread atomic.Bool
 	// beginning is held while the pending row is written.
 	beginning sync.Mutex
 

@@ -16,6 +16,7 @@ import (
 // Depart readies a call's scope for another process, and returns what Join needs there.
 // The writes that this process has started are in place first, so that the method sees them.
 func (s *Scope) Depart(ctx context.Context, by kv.Writer) ([]byte, error) {
+	s.spread.Store(true)
 	if err := s.begin(ctx, by); err != nil {
 		return nil, err
 	}
@@ -39,6 +40,7 @@ func Join(ctx context.Context, store kv.Store, encoded []byte) (*Scope, error) {
 	}
 	s := newBranch(ctx, store, id, left)
 	s.begun = true
+	s.spread.Store(true)
 	return s, nil
 }
 

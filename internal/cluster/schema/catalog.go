@@ -97,6 +97,7 @@ func (c *Catalog) admit(version uint64, tables []Table, consent Consent) {
 		if !t.Hashed() {
 			use := c.use(t, consent)
 			use.Since = c.since(version, t, use)
+			use.Indexes, use.Ends = c.epochs(version, t, consent), c.ends(t)
 			put(&r.Uses, t.Name, use)
 		}
 		if keepFor := c.expiry(t, consent); keepFor > 0 {
@@ -135,6 +136,7 @@ func (c *Catalog) Cut(version uint64) {
 	}
 	c.noteCopies(*r)
 	c.noteExpiries(*r)
+	c.noteIndexes(*r)
 }
 
 // Gone records that the store refuses the writes of version and all before it.
@@ -194,7 +196,7 @@ func (c *Catalog) Policy(version uint64) Policy {
 	return policy
 }
 
-// Sweeps names the tables whose old records version should rewrite now.
+// Sweeps names the tables whose old records version should rewrite now, and the sweeps of indexes: see Reindexes.
 func (c *Catalog) Sweeps(version uint64) []string {
 	r := c.soleWriter(version)
 	if r == nil {
@@ -205,6 +207,9 @@ func (c *Catalog) Sweeps(version uint64) []string {
 		if t.Hashed() && c.needsHashedSweep(t) || !t.Hashed() && c.needsSweep(t, r.Uses[t.Name]) {
 			names = append(names, t.Name)
 		}
+		if !t.Hashed() && c.Histories[t.Name].Reindex {
+			names = append(names, reindexPrefix+t.Name)
+		}
 	}
 	return names
 }
@@ -213,6 +218,12 @@ func (c *Catalog) Sweeps(version uint64) []string {
 // ignored if the sweep is no longer wanted.
 func (c *Catalog) Swept(version uint64, table string) {
 	if !slices.Contains(c.Sweeps(version), table) {
+		return
+	}
+	if indexed, ok := Reindexes(table); ok {
+		h := c.Histories[indexed]
+		h.Reindex = false
+		c.Histories[indexed] = h
 		return
 	}
 	r := c.find(version)

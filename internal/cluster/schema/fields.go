@@ -97,6 +97,9 @@ type History struct {
 	Resweep bool `cbor:",omitempty"`
 	// KeepFor is the expiry that is in force, or 0.
 	KeepFor time.Duration `cbor:",omitempty"`
+	// Indexes has the epochs that the next version may go on with. Reindex is set until they have been filled, and other entries deleted.
+	Indexes map[string]Epoch `cbor:",omitempty"`
+	Reindex bool             `cbor:",omitempty"`
 }
 
 // erasing reports whether a field has been erased, and some record may still hold it.

@@ -17,10 +17,11 @@ func (c *Catalog) Recall(copied map[string]History) {
 	}
 }
 
-// WentBack records that the store may again hold records from before a sweep.
+// WentBack records that the store may again hold records from before a sweep, and may have lost index entries.
 func (c *Catalog) WentBack() {
 	for table, h := range c.Histories {
 		h.Resweep = len(h.Erasures) > 0
+		h.Reindex, h.Indexes = h.hasEntries(), nil
 		c.Histories[table] = h
 	}
 }
@@ -39,6 +40,7 @@ func (h History) joined(theirs History) History {
 	}
 	slices.SortStableFunc(joined.Erasures, func(a, b Erasure) int { return cmp.Compare(a.Stamp, b.Stamp) })
 	joined.Resweep = len(joined.Erasures) > 0
+	joined.Reindex = h.hasEntries() || theirs.hasEntries()
 	joined.KeepFor = longer(h.KeepFor, theirs.KeepFor)
 
 	for _, number := range slices.AppendSeq(slices.Collect(maps.Keys(h.Fields)), maps.Keys(theirs.Fields)) {

@@ -60,6 +60,8 @@ type Table struct {
 	Writable int
 	// KeepFor is how long it asks for a record to be kept after its last write, or 0 for ever.
 	KeepFor time.Duration `cbor:",omitempty" json:",omitempty"`
+	// Indexes has the definition of each, sorted.
+	Indexes []string `cbor:",omitempty" json:",omitempty"`
 }
 
 // Policy tells the processes of one version how to use the tables.
@@ -87,7 +89,7 @@ func (p Policy) Equal(other Policy) bool { return reflect.DeepEqual(p, other) }
 // Equal reports whether two tables have the same name, and read and write alike.
 func (t Table) Equal(other Table) bool {
 	same := func(a, b Form) bool { return a.ID == b.ID && slices.Equal(a.Fields, b.Fields) }
-	return t.Name == other.Name && t.Writable == other.Writable && slices.EqualFunc(t.Forms, other.Forms, same)
+	return t.Name == other.Name && t.Writable == other.Writable && slices.EqualFunc(t.Forms, other.Forms, same) && slices.Equal(t.Indexes, other.Indexes)
 }
 
 // Hashed reports whether t was declared by a build of v0.6.0 or older.

@@ -22,6 +22,9 @@ type Summary struct {
 	KeepFor time.Duration `json:"keep_for_ns,omitempty"`
 	// Carried lists the fields that records may hold, and that the last declaration lacks.
 	Carried []string `json:"carried,omitempty"`
+	// Indexes has those of the last declaration. Reindexing is set until they have been filled, and other entries deleted.
+	Indexes    []string `json:"indexes,omitempty"`
+	Reindexing bool     `json:"reindexing,omitempty"`
 	// Numbers is as in History.
 	Numbers map[ID]uint64 `json:"-" cbor:"Numbers"`
 }
@@ -34,6 +37,7 @@ func (c *Catalog) Summaries(serving uint64) []Summary {
 		t, declared := c.last(name)
 		s := Summary{Name: name, Sweeping: slices.Contains(sweeps, name), Numbers: c.Histories[name].Numbers}
 		s.KeepFor = c.Histories[name].KeepFor
+		s.Indexes, s.Reindexing = t.Indexes, c.Histories[name].Reindex
 		for _, set := range c.Held[name] {
 			s.Stored = append(s.Stored, labels(set))
 			s.Mixed = s.Mixed || !declared || c.place(t, set[0]) != 0

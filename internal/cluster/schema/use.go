@@ -17,6 +17,9 @@ type Use struct {
 	Erasures []Erasure     `cbor:",omitempty"`
 	// Since is a version from which on all have written alike. So one's sweep may go on where another's stopped.
 	Since uint64 `cbor:",omitempty"`
+	// Indexes has the epoch of each index that it declares. Ends has those that it must end before it writes.
+	Indexes map[string]Epoch `cbor:",omitempty"`
+	Ends    []IndexEpoch     `cbor:",omitempty"`
 }
 
 // Erased returns the stamp of the latest erasure, or 0.
@@ -69,7 +72,8 @@ func (c *Catalog) use(t Table, consent Consent) Use {
 	var choices []Use
 	for i := range t.Writable {
 		choices = append(choices, Use{Form: i})
-		if len(erasures) == 0 { // A hashed record has no place to name an erasure.
+		// A hashed record has no place to name an erasure, and would let a build of v0.6.0 write, which ends no epoch.
+		if len(erasures) == 0 && len(t.Indexes) == 0 {
 			choices = append(choices, Use{Form: i, Hashed: true})
 		}
 	}

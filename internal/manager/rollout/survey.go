@@ -28,9 +28,9 @@ func (s *State) Recalled(wall time.Time, copies ...Histories) *State {
 	return next
 }
 
-// Copied returns the state in which a table has been given records that had the given history. They do not expire with their source.
+// Copied returns the state in which a table has been given records that had the given history. They do not expire with their source, and have no index entries.
 func (s *State) Copied(table string, source schema.History) *State {
-	source.KeepFor = 0
+	source.KeepFor, source.Indexes, source.Reindex = 0, nil, false
 	return s.edit(0, func(s *State, _ *Rollout) { s.Data.Recall(Histories{table: source}) })
 }
 

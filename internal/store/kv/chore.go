@@ -17,6 +17,8 @@ const OpTend uint16 = 62
 // With KeepFor, it deletes the records from Page.Next on that were last written at least that long ago, by the shard's
 // calendar and by Now. It answers with where to go on. Otherwise it gives each record of the Page its Value, if it has the
 // Revision and no lock, and answers with the others. That does not count as a write of the record for its expiry.
+//
+// An index entry must not go before its record. So with KeepFor, the chore only answers with those that are old enough.
 type Chore struct {
 	// Version is as in a Write.
 	Version uint64

@@ -31,6 +31,7 @@ const (
 	StepPeek
 	StepCount
 	StepLocks // lists the locks on a key
+	StepRange // lists entries of an index
 	StepCheck // is Lost unless a Read still holds
 	StepReadQueue
 	StepBegin
@@ -79,7 +80,7 @@ func (s *Step) validate(w *Write) error {
 	counts := s.Kind == StepCount || s.Kind == StepTake || s.Kind == StepGive
 	onLocks, ends := s.Kind == StepLocks || s.Kind >= StepAsk, StepCommit <= s.Kind && s.Kind <= StepAbort
 	switch {
-	case s.Txn.Slot < 0 || s.Txn.Slot >= Slots, s.Txn.ID == 0 && !counts && !onLocks && s.Kind != StepPeek:
+	case s.Txn.Slot < 0 || s.Txn.Slot >= Slots, s.Txn.ID == 0 && !counts && !onLocks && s.Kind != StepPeek && s.Kind != StepRange:
 		return fmt.Errorf("%w: %+v names no transaction", ErrInvalid, s.Txn)
 	case s.Kind != StepCheck && !onLocks && counts != w.Key.IsCounter():
 		return fmt.Errorf("%w: %s cannot be used both for records and for counters", ErrInvalid, w.Key.Space)

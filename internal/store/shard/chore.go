@@ -50,6 +50,10 @@ func (b *Batch) Tend(chore *kv.Chore, entries []kv.Entry) (left []kv.Entry, _ kv
 	b.fetch(slices.Clone(keys))
 	for i, key := range keys {
 		switch s, served := b.stored(key), b.serves(slotOf(key)); {
+		case chore.KeepFor > 0 && kv.IsIndex(chore.Page.Next.From.Space):
+			if s.revision != 0 {
+				left = append(left, kv.Entry{Name: entries[i].Name, Record: kv.Record{Revision: s.revision}})
+			}
 		case chore.KeepFor > 0:
 			if served && b.needsExpiry(s, chore) {
 				b.expireOrDate(key, s)

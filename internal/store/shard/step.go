@@ -24,7 +24,7 @@ func (v *View) fetchForSteps(requests []*kv.Request) {
 	}
 	for _, r := range requests {
 		step := r.Step
-		if step == nil || step.OnQueue() {
+		if step == nil || step.OnQueue() || step.Kind == kv.StepRange {
 			continue
 		}
 		if step.Kind == kv.StepBegin {

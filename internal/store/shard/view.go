@@ -160,6 +160,9 @@ func (v *View) Get(r *kv.Request) kv.Answer {
 	if r.Step != nil && r.Step.Kind == kv.StepReadQueue {
 		return v.readQueue(r)
 	}
+	if r.Step != nil && r.Step.Kind == kv.StepRange {
+		return v.entries(r)
+	}
 	if r.Step != nil && r.Step.Kind != kv.StepGet {
 		return v.readStep(r.Key, r.Step)
 	}

@@ -16,11 +16,21 @@ type Expiry struct {
 	Version uint64
 }
 
-// Pass deletes every record that was due when the pass began.
+// Pass deletes every record that was due when the pass began, and then the index entries that are as old and have no record.
 func (e Expiry) Pass(ctx context.Context, store kv.Store) error {
-	task := Task{Name: "expiry", Space: e.Table, Round: uint64(e.KeepFor), Version: e.Version}
+	if err := e.pass(ctx, store, e.Table); err != nil {
+		return err
+	}
+	return e.pass(ctx, store, kv.IndexSpace(e.Table))
+}
+
+func (e Expiry) pass(ctx context.Context, store kv.Store, space string) error {
+	task := Task{Name: "expiry", Space: space, Round: uint64(e.KeepFor), Version: e.Version}
 	return Resume(ctx, store, task, func(ctx context.Context, from kv.Listing, _ int) (kv.Listing, bool, error) {
 		page, err := store.Tend(ctx, kv.Chore{Version: e.Version, KeepFor: e.KeepFor, Now: kv.InstantOf(time.Now()), Page: kv.Page{Next: from}})
+		if err == nil && kv.IsIndex(space) {
+			err = Prune(ctx, store, e.Version, page, func([]byte, kv.Key) bool { return true })
+		}
 		return page.Next, false, err
 	})
 }

@@ -1,0 +1,154 @@
+package table
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/placewell/placewell/internal/agent/txn"
+	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/walk"
+)
+
+// The cursor of an index is indexCursorMark and the least position that the next page may have.
+const indexCursorMark = "i"
+
+// A listed is a record that an entry has led to.
+type listed[T any] struct {
+	// entry is the name of the entry that the record needs now, or "" if it is gone.
+	entry, key string
+	value      T
+	size       int
+}
+
+// List gives add the next records of a group, at most limit of them, and returns the cursor for those
+// that follow, or "" if none do. Group points to a value of the index's first field.
+func List[T any](ctx context.Context, x *Index, group any, cursor string, limit int, add func(key string, value T)) (next string, err error) {
+	o, err := enter(ctx, x.table, "", false)
+	defer o.end()
+	switch position, valid := parseCursor(indexCursorMark, cursor); {
+	case err != nil:
+	case x.err != nil:
+		err = x.err
+	case o.txn != nil:
+		err = errors.New("a transaction cannot read an index, since a page is no snapshot; use state.Outside")
+	case limit < 1:
+		err = fmt.Errorf("the limit is %d, and must be at least 1", limit)
+	case cursor != "" && (!valid || len(position) > kv.MaxPosition+1):
+		err = ErrBadCursor
+	default:
+		from, began := x.groupKey(reflect.ValueOf(group).Elem()), time.Now()
+		from.Name += position
+		r := indexReader[T]{o.Session, x, o.authorOf(ctx).Version}
+		err = o.whileComplete(ctx, x, func() (err error) {
+			next, err = r.page(ctx, from, limit, add)
+			return err
+		})
+		noteSlowStore(o.Origin, time.Since(began), err)
+	}
+	if err != nil {
+		return "", outcome.Note(ctx, fmt.Errorf("table %q, index by %s: %w", x.table.schema.Name, x.name, err))
+	}
+	return next, nil
+}
+
+type indexReader[T any] struct {
+	session *Session
+	index   *Index
+	version uint64
+}
+
+// page goes through ranges of entries until it is full. A record is listed in the range where it belongs now, which may not be where it was found.
+func (r indexReader[T]) page(ctx context.Context, from kv.Key, limit int, add func(string, T)) (next string, _ error) {
+	group, _ := from.SplitEntry()
+	added, size := map[string]bool{}, 0
+	for want := min(limit, kv.MaxRange-1); ; want = min(2*want, kv.MaxRange-1) {
+		entries, err := kv.Range(ctx, r.session.config.Store, r.version, from, want+1)
+		if err != nil {
+			return "", err
+		}
+		records, err := r.follow(ctx, entries[:min(len(entries), want)])
+		if err != nil {
+			return "", err
+		}
+		more := len(entries) > want
+		for _, record := range records {
+			inRange := strings.HasPrefix(record.entry, group) && record.entry >= from.Name && (!more || record.entry < entries[want].Key.Name)
+			if !inRange || added[record.key] {
+				continue
+			}
+			if len(added) == limit || size >= scanBytes {
+				return indexCursor(from.Name[len(group):]), nil
+			}
+			add(record.key, record.value)
+			added[record.key], size, from.Name = true, size+record.size, record.entry+"\x00"
+		}
+		switch {
+		case !more:
+			return "", nil
+		case len(added) == limit || size >= scanBytes:
+			return indexCursor(from.Name[len(group):]), nil
+		}
+		from = entries[want].Key
+	}
+}
+
+// CursorAt returns the cursor of a page that begins at the given values of the first ordering fields.
+func (x *Index) CursorAt(values []any) (cursor string, _ error) {
+	var position []byte
+	for i, value := range values {
+		if i >= len(x.order) || reflect.TypeOf(value) != x.order[i].typ {
+			return "", fmt.Errorf("the index by %s has no ordering field number %d of the type %T", x.name, i+1, value)
+		}
+		addressable := reflect.New(x.order[i].typ).Elem()
+		addressable.Set(reflect.ValueOf(value))
+		position = x.order[i].appendInOrder(position, addressable)
+	}
+	return indexCursor(string(position)), nil
+}
+
+func indexCursor(position string) string {
+	return indexCursorMark + base64.RawURLEncoding.EncodeToString([]byte(position))
+}
+
+// follow reads the records of some entries side by side, and sorts them. Each read waits for a transaction that has locked its record.
+func (r indexReader[T]) follow(ctx context.Context, entries []kv.Read) ([]listed[T], error) {
+	records := make([]listed[T], len(entries))
+	stored := make([]kv.Record, len(entries))
+	d, store := r.index.table, r.session.config.Store
+	var reads errgroup.Group
+	for i, entry := range entries {
+		reads.Go(func() (err error) {
+			txn.GrowStack(0)
+			stored[i], err = store.Get(ctx, entry.Key.Indexed())
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return nil, err
+	}
+	var stale []kv.Read
+	for i, entry := range entries {
+		if key := entry.Key.Indexed().Name; stored[i].Revision != 0 {
+			value, err := decode[T](d, stored[i].Value, r.session.use(d))
+			if err != nil {
+				return nil, fmt.Errorf("key %.80q: %w", key, err)
+			}
+			records[i] = listed[T]{r.index.entry(key, &value).Name, key, value, len(key) + len(stored[i].Value)}
+		}
+		if records[i].entry != entry.Key.Name {
+			stale = append(stale, entry)
+		}
+	}
+	_ = walk.Each(stale, func(entry kv.Read) error { return kv.Prune(ctx, store, r.version, entry) }) // It only spares the next reader.
+	slices.SortFunc(records, func(a, b listed[T]) int { return strings.Compare(a.entry, b.entry) })
+	return records, nil
+}

@@ -1,0 +1,203 @@
+package table_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/placewell/placewell/internal/agent/table"
+	"github.com/placewell/placewell/internal/agent/txn"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/schema"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/memory"
+	"github.com/placewell/placewell/internal/store/walk"
+	"github.com/placewell/placewell/state"
+	"github.com/placewell/placewell/state/statetest"
+)
+
+type crate struct{ Ship, Deck int }
+
+var (
+	plainCrates   = statetest.NewTable[crate]("crates")
+	indexedCrates = statetest.NewTable[crate]("crates")
+	byShip        = state.NewIndex[int](indexedCrates, "Ship", state.Ascending("Deck"))
+)
+
+// A harbour deploys the table of crates, one version at a time.
+type harbour struct {
+	t       *testing.T
+	store   kv.Store
+	catalog schema.Catalog
+	version uint64
+	session *table.Session
+}
+
+func (h *harbour) deploy(crates table.Any) context.Context {
+	h.version++
+	must.Pass(h.t, h.catalog.Admit(h.version, must.Have(table.Describe([]table.Any{crates}))(h.t), schema.Consent{}))
+	h.catalog.Cut(h.version)
+	h.catalog.Gone(h.version - 1)
+	h.session = table.NewSession(table.Config{Store: h.store, Version: h.version, Tables: []table.Any{crates}})
+	h.session.SetPolicy(new(h.catalog.Policy(h.version)))
+	h.t.Cleanup(h.session.Close)
+	return context.WithValue(h.t.Context(), table.SessionKey{}, h.session)
+}
+
+func (h *harbour) sweep() {
+	for _, name := range h.catalog.Sweeps(h.version) {
+		for h.session.Sweep(h.t.Context(), name) != nil {
+			time.Sleep(time.Millisecond)
+		}
+		h.catalog.Swept(h.version, name)
+	}
+}
+
+func rowsIn(t *testing.T, store kv.Store, space string) (rows int) {
+	must.Pass(t, store.Scan(t.Context(), space, func(string, kv.Record) error {
+		rows++
+		return nil
+	}))
+	return rows
+}
+
+// A hookedStore runs a function before each step.
+type hookedStore struct {
+	kv.Store
+	before func(kv.Write)
+}
+
+func (s *hookedStore) Step(ctx context.Context, w kv.Write, step kv.Step) (kv.Answer, error) {
+	s.before(w)
+	return s.Store.Step(ctx, w, step)
+}
+
+func TestNoEntryIsMissedOrPrunedBesideWritersReadersAndFaults(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		synctest.Test(t, func(t *testing.T) {
+			n := newNetwork(seed)
+			n.jitter = 5 * time.Millisecond
+			h := &harbour{t: t, store: &hookedStore{n, func(kv.Write) { time.Sleep(100 * time.Microsecond) }}}
+			ctx := h.deploy(plainCrates)
+			for key := range 30 {
+				must.Pass(t, plainCrates.Put(ctx, fmt.Sprint(key), crate{}))
+			}
+			n.faults, ctx = 0.02, h.deploy(indexedCrates)
+			var all sync.WaitGroup
+			all.Go(h.sweep)
+			for writer := range uint64(4) {
+				all.Go(func() {
+					random := rand.New(rand.NewPCG(seed, writer))
+					for range 60 { // Any of these may meet a fault.
+						_ = indexedCrates.Put(ctx, fmt.Sprint(random.IntN(8)), crate{Deck: random.IntN(2)})
+						_, _, _ = byShip.List(ctx, 0, "", 100)
+					}
+				})
+			}
+			all.Wait()
+			n.late.Wait()
+			n.faults = 0
+			if page, _, err := byShip.List(ctx, 0, "", 100); len(page) != 30 {
+				t.Errorf("with seed %d, the index lists %v, %v", seed, page, err)
+			}
+		})
+	}
+}
+
+func TestEntriesGoAfterTheirRecordsOrTheirIndex(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := &harbour{t: t, store: memory.New()}
+		wantEntries := func(want int) {
+			t.Helper()
+			if got := rowsIn(t, h.store, kv.IndexSpace("crates")); got != want {
+				t.Fatalf("there are %d entries, want %d", got, want)
+			}
+		}
+		ctx := h.deploy(indexedCrates)
+		must.Pass(t, errors.Join(indexedCrates.Put(ctx, "expires", crate{}), indexedCrates.Put(ctx, "kept", crate{})))
+		time.Sleep(2 * time.Hour)
+		must.Pass(t, indexedCrates.Put(ctx, "kept", crate{})) // Its entry stays old.
+		must.Pass(t, walk.Expiry{Table: "crates", KeepFor: time.Hour}.Pass(ctx, h.store))
+		wantEntries(1)
+		h.deploy(plainCrates)
+		h.sweep()
+		wantEntries(0)
+	})
+}
+
+func TestAnIndexIsFilledAgainOnceTheStoreHasGoneBack(t *testing.T) {
+	t.Parallel()
+	for name, goBack := range map[string]func(*schema.Catalog){
+		"a loss":       (*schema.Catalog).WentBack,
+		"new managers": func(c *schema.Catalog) { copied := c.Histories; *c = schema.Catalog{}; c.Recall(copied) },
+	} {
+		h := &harbour{t: t, store: memory.New()}
+		h.deploy(indexedCrates)
+		goBack(&h.catalog)
+		ctx := h.deploy(indexedCrates)
+		_, _, before := byShip.List(ctx, 0, "", 1)
+		h.sweep()
+		if _, _, after := byShip.List(ctx, 0, "", 1); !errors.Is(before, state.ErrIndexIncomplete) || after != nil {
+			t.Errorf("after %s the index gives %v, and then %v", name, before, after)
+		}
+	}
+}
+
+func TestAnEntrySurvivesTwoProcessesThatRaceInOneTransaction(t *testing.T) {
+	t.Parallel()
+	store := &hookedStore{memory.New(), func(kv.Write) {}}
+	ctx := (&harbour{t: t, store: store}).deploy(indexedCrates)
+	must.Pass(t, indexedCrates.Put(ctx, "a", crate{}))
+	must.Pass(t, state.Atomically(ctx, func(inner context.Context) error {
+		header := must.Have(txn.Of(inner).Depart(inner, kv.Writer{}))(t)
+		elsewhere := txn.With(ctx, must.Have(txn.Join(ctx, store.Store, header))(t))
+		store.before = func(w kv.Write) {
+			if w.Delete {
+				if err := errors.Join(indexedCrates.Put(elsewhere, "a", crate{}), state.Flush(elsewhere)); err != nil {
+					t.Error(err)
+				}
+			}
+		}
+		return indexedCrates.Put(inner, "a", crate{Ship: 1})
+	}))
+	if page, _, err := byShip.List(ctx, 0, "", 1); len(page) != 1 {
+		t.Errorf("the index lists %v, %v", page, err)
+	}
+}
+
+// A racedStore runs a function just before the next read of a crate, and another just after.
+type racedStore struct {
+	kv.Store
+	before, after func()
+}
+
+func (s *racedStore) Get(ctx context.Context, key kv.Key) (kv.Record, error) {
+	if key.Space == "crates" && s.before != nil {
+		before := s.before
+		s.before = nil
+		before()
+		defer s.after()
+	}
+	return s.Store.Get(ctx, key)
+}
+
+func TestARecordThatLeavesItsGroupDuringAReadIsNeitherListedNorLost(t *testing.T) {
+	t.Parallel()
+	store := &racedStore{Store: memory.New()}
+	ctx := (&harbour{t: t, store: store}).deploy(indexedCrates)
+	store.after = func() { must.Pass(t, indexedCrates.Put(ctx, "a", crate{})) }
+	store.after()
+	store.before = func() { must.Pass(t, indexedCrates.Put(ctx, "a", crate{Ship: 1})) }
+	for want := range 2 {
+		if page, _, err := byShip.List(ctx, 0, "", 1); err != nil || len(page) != want {
+			t.Errorf("the index lists %v, %v; want %d records", page, err, want)
+		}
+	}
+}
