@@ -37,11 +37,12 @@ func (q *request) abortion(result relay.Result) notice {
 }
 
 // decide ends the transaction of a keyed request whose forwarding has ended with err, and leaves the client's answer in q.reply.
-// Only this gateway can commit it, so whatever became of the process, an answer that is not committed here is aborted.
 func (id *identity) decide(err error) error {
 	q, book := id.request, id.gateway.ledger
 	result := q.reply.Result
 	switch {
+	case err != nil && q.overlap.forwarded && !book.Recall(q.attempt):
+		return err
 	case err != nil:
 		result = q.abortedBy(err, true)
 	case len(q.reply.Encoded) > ledger.MaxAnswer:

@@ -76,6 +76,9 @@ func (q *claimRecipient) Receive(uint64) {
 func (id *identity) claim(ctx context.Context, key kv.Key, fingerprint ledger.Fingerprint, timeout time.Duration) (*ledger.Attempt, ledger.Verdict, error) {
 	book := id.gateway.ledger
 	attempt := book.NewAttempt(key, fingerprint, timeout)
+	if id.match.entry != nil && id.match.entry.Atomic {
+		attempt.MakeAtomic()
+	}
 	if !id.mayOverlap(ctx) || !id.forwardEarly(attempt) {
 		return book.ClaimFor(ctx, attempt)
 	}

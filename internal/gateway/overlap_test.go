@@ -39,6 +39,7 @@ type postingStore struct {
 	name    uint64
 	fate    postFate
 	posts   atomic.Int32
+	steps   atomic.Int32
 }
 
 func (s *postingStore) Leader(kv.Key) (kv.Leader, bool) { return 1, true }
@@ -52,7 +53,7 @@ func (s *postingStore) Post(w kv.Write, _ kv.Leader, p kv.Posting) bool {
 		}
 		receipt := p.Receipt(0)
 		if fate != postLost && fate != postRefused {
-			if written, won, _ := s.Swap(context.Background(), w); won {
+			if written, won := s.apply(w, p.Step); won {
 				receipt = p.Receipt(written.Revision)
 			}
 		}
@@ -63,6 +64,21 @@ func (s *postingStore) Post(w kv.Write, _ kv.Leader, p kv.Posting) bool {
 	return true
 }
 
+func (s *postingStore) apply(w kv.Write, step *kv.Step) (kv.Record, bool) {
+	if step == nil {
+		written, won, _ := s.Swap(context.Background(), w)
+		return written, won
+	}
+	answer, err := s.Step(context.Background(), w, *step)
+	return answer.Record, err == nil && answer.Status == kv.OK
+}
+
+func (s *postingStore) Step(ctx context.Context, w kv.Write, step kv.Step) (kv.Answer, error) {
+	time.Sleep(commitTime)
+	s.steps.Add(1)
+	return s.flakyStore.Step(ctx, w, step)
+}
+
 // overlapRig is a rig whose store takes posted writes.
 type overlapRig struct {
 	*rig
@@ -71,9 +87,9 @@ type overlapRig struct {
 	applied, swaps atomic.Int32
 }
 
-func newOverlapRig(t *testing.T, handler http.HandlerFunc) *overlapRig {
+func newOverlapRig(t *testing.T, handler http.HandlerFunc, changes ...func(*rig)) *overlapRig {
 	const gateway, process = 7, 0 // A rig's connection demands no incarnation.
-	r := &overlapRig{rig: newRigWithCallers(t, handler, "")}
+	r := &overlapRig{rig: newRigWithCallers(t, handler, "", changes...)}
 	inboxes := map[uint64]*kv.Inbox{gateway: kv.NewInbox(gateway), process: kv.NewInbox(process)}
 	r.ofGateway = &postingStore{flakyStore: r.store, inboxes: inboxes, name: gateway}
 	r.ofProcess = &postingStore{flakyStore: r.store, inboxes: inboxes, name: process}

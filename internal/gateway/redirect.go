@@ -46,8 +46,6 @@ func (id *identity) followChain(ctx context.Context, key kv.Key, mayClaim bool, 
 		id.laterHop = len(passed) > 0
 		var err error
 		switch {
-		case mayClaim && id.match.entry != nil && id.match.entry.Atomic:
-			h.attempt, h.verdict, err = book.Begin(ctx, key, fingerprint)
 		case mayClaim:
 			h.attempt, h.verdict, err = id.claim(ctx, key, fingerprint, timeout)
 		default:

@@ -81,7 +81,7 @@ func newRig(t testing.TB, handler http.HandlerFunc) *rig {
 	return newRigWithCallers(t, handler, rigCallerHeader)
 }
 
-func newRigWithCallers(t testing.TB, handler http.HandlerFunc, callerHeader string) *rig {
+func newRigWithCallers(t testing.TB, handler http.HandlerFunc, callerHeader string, changes ...func(*rig)) *rig {
 	start := time.Now()
 	r := &rig{t: t, store: &flakyStore{Store: memory.New()}}
 	r.now = func() clock.Time { return clock.Time(time.Hour).Add(time.Since(start)) }
@@ -93,6 +93,9 @@ func newRigWithCallers(t testing.TB, handler http.HandlerFunc, callerHeader stri
 	}
 	r.Gateway = New(Config{Store: r.store, Now: r.now, Changed: func() { r.changes.Add(1) }, Logger: slog.New(slog.DiscardHandler)})
 	t.Cleanup(r.Close)
+	for _, change := range changes {
+		change(r)
+	}
 	r.add(1, handler)
 	r.SetRights(lease.Rights{Until: forever, Newer: lease.Window{Version: 1, Until: forever}})
 	return r
@@ -107,6 +110,9 @@ func (r *rig) add(number control.Version, handler http.HandlerFunc) {
 			return result, outcome.Refused("the module is not here")
 		}
 		r.runs.Add(1)
+		if x.Atomic() {
+			x.Decision = ledger.AppendDecision(nil, r.store, &kv.Decision{})
+		}
 		defer func() {
 			if p := recover(); p != nil {
 				result = p.(relay.Result)

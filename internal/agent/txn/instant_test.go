@@ -31,7 +31,9 @@ func TestTheInstantFollowsATransactionFromItsClaimToItsCommit(t *testing.T) {
 	}
 	book := ledger.New(gateway, ledger.Retention{})
 	defer book.Close()
-	attempt, _, err := book.Begin(ctx, ledger.Key("", "k"), ledger.Fingerprint{})
+	attempt := book.NewAttempt(ledger.Key("", "k"), ledger.Fingerprint{}, 0)
+	attempt.MakeAtomic()
+	_, _, err := book.ClaimFor(ctx, attempt)
 	must.Pass(t, err)
 
 	var handler, method *txn.Scope

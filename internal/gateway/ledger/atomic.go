@@ -39,10 +39,10 @@ func AppendDecision(buf []byte, store kv.Store, d *kv.Decision) []byte {
 	return buf
 }
 
-func (l *Ledger) parseDecision(encoded []byte) (d kv.Decision, _ error) {
+func parseDecision(store kv.Store, encoded []byte) (d kv.Decision, _ error) {
 	in := field.Read(encoded)
 	in.Flags(&d.Discard)
-	kv.ClockOf(l.store).Witness(kv.Instant(in.Uint()))
+	kv.ClockOf(store).Witness(kv.Instant(in.Uint()))
 	d.Keys = kv.ReadKeys(&in)
 	for range in.Int(kv.MaxTxnKeys) {
 		d.Reads = append(d.Reads, kv.Read{Key: kv.ReadKey(&in), Mark: in.Uint()})

@@ -42,7 +42,7 @@ func withBooking(t *testing.T, test func(*testing.T, *booking)) {
 		b.ledger = New(b, Retention{})
 		defer b.ledger.Close()
 		var err error
-		b.attempt, _, err = b.ledger.Begin(t.Context(), Key("", "k"), Fingerprint{1})
+		b.attempt, _, err = begin(t.Context(), b.ledger, Fingerprint{1})
 		must.Pass(t, err)
 		_, _, _, err = b.attempt.txn.Swap(t.Context(), b, kv.Write{Key: bookingRecord, Value: []byte("x")})
 		must.Pass(t, err)
@@ -55,7 +55,7 @@ func (b *booking) commit() error {
 }
 
 func (b *booking) retry(fingerprint Fingerprint) Verdict {
-	_, verdict, err := b.ledger.Begin(b.t.Context(), Key("", "k"), fingerprint)
+	_, verdict, err := begin(b.t.Context(), b.ledger, fingerprint)
 	must.Pass(b.t, err)
 	return verdict
 }
@@ -135,4 +135,10 @@ func TestAnAtomicClaimThatHasBeenTrimmedProvesNothing(t *testing.T) {
 			t.Errorf("a retry finds the key at %d", v.Standing)
 		}
 	})
+}
+
+func begin(ctx context.Context, l *Ledger, fingerprint Fingerprint) (*Attempt, Verdict, error) {
+	attempt := l.NewAttempt(Key("", "k"), fingerprint, 0)
+	attempt.MakeAtomic()
+	return l.ClaimFor(ctx, attempt)
 }

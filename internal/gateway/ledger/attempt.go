@@ -29,6 +29,8 @@ type Attempt struct {
 	sawClaim bool
 	// leader is where its writes are posted.
 	leader kv.Leader
+	// answerPosted is set if its process has posted the answer, and with it any commit.
+	answerPosted bool
 	// verdict ends a claim; reached says whether any other goal was.
 	verdict Verdict
 	reached bool

@@ -4,25 +4,23 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
-// Begin is Claim for an Atomic route. The caller must end the attempt with Commit, Abort or Release.
-func (l *Ledger) Begin(ctx context.Context, key kv.Key, fingerprint Fingerprint) (*Attempt, Verdict, error) {
-	id := rand.Uint64() | 1
-	a := newAttempt(key, fingerprint, id, kv.MaxTxnTime, l.retention)
-	a.txn, a.goal.answer = kv.NewTxn(key.Slot(), id), abortedAnswer
-	return l.ClaimFor(ctx, a)
+// MakeAtomic has the claim of a new attempt begin a transaction. The caller must then end the attempt with Commit, Abort or Release.
+func (a *Attempt) MakeAtomic() {
+	a.goal.attempt |= 1
+	a.goal.number, a.goal.answer = uint64(kv.MaxTxnTime), abortedAnswer
+	a.txn = kv.NewTxn(a.key.Slot(), a.goal.attempt)
 }
 
-// Commit is Settle for an attempt from Begin. It stores the answer in the write that decides the
+// Commit is Settle for an atomic attempt. It stores the answer in the write that decides the
 // transaction. An error matches either outcome.ErrAborted or outcome.ErrUnknown.
 func (l *Ledger) Commit(a *Attempt, decision []byte, version uint64, answer []byte, links ...Digest) error {
-	d, err := l.parseDecision(decision)
+	d, err := parseDecision(l.store, decision)
 	if err != nil {
 		return fmt.Errorf("%w: its decision has %w", outcome.ErrAborted, err)
 	}
@@ -35,9 +33,23 @@ func (l *Ledger) Commit(a *Attempt, decision []byte, version uint64, answer []by
 		return nil
 	case errors.Is(err, outcome.ErrUnknown):
 		return l.learnDecision(ctx, a, err)
+	case a.answerPosted:
+		return l.learnDecision(ctx, a, outcome.Unknown("%s", err.Error()))
 	default:
 		return fmt.Errorf("%w: %s", outcome.ErrAborted, err.Error())
 	}
+}
+
+// Recall aborts an atomic attempt whose claim was posted and whose process was lost, since that may yet post its commit.
+// Unless it reports success, the outcome is unknown. An abort would do nothing before the claim had landed.
+func (l *Ledger) Recall(a *Attempt) (aborted bool) {
+	ctx := l.newWriteContext(&l.life, storeRetryTimeout)
+	defer ctx.finish()
+	r, err := l.store.Get(ctx, a.key)
+	if err != nil || !errors.Is(a.commitError(r, outcome.ErrUnknown), outcome.ErrAborted) {
+		return false
+	}
+	return errors.Is(l.learnDecision(ctx, a, outcome.ErrUnknown), outcome.ErrAborted)
 }
 
 // learnDecision finds out what became of a commit whose outcome was unknown. Once it has aborted the transaction, the record is final.
@@ -53,10 +65,10 @@ func (l *Ledger) learnDecision(ctx context.Context, a *Attempt, cause error) err
 	return cause
 }
 
-// Abort ends an attempt from Begin that will not be committed. It frees the keys of the decision, which may be nil,
+// Abort ends an atomic attempt that will not be committed. It frees the keys of the decision, which may be nil,
 // and stores an answer that says why. If that fails, the transaction expires, and the claim's own answer stands.
 func (l *Ledger) Abort(a *Attempt, decision []byte, version uint64, answer []byte) {
-	d, _ := l.parseDecision(decision) // A key that is not locked does no harm.
+	d, _ := parseDecision(l.store, decision) // A key that is not locked does no harm.
 	a.settle(version, answer)
 	ctx := l.newWriteContext(&l.life, releaseWait)
 	defer ctx.finish()

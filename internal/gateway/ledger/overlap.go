@@ -13,6 +13,7 @@ import (
 //
 // Each posted write is the very one that Claim or Settle would make. So a gateway that misses a
 // receipt calls those with the same attempt, and they recognise a write that has landed already.
+// On an Atomic route they begin and decide the transaction, and a gateway that misses the second receipt calls Commit.
 
 // maxPosted is the size of the largest answer that a process posts.
 const maxPosted = 16 << 10
@@ -38,7 +39,11 @@ func (l *Ledger) PrepareOverlap(a *Attempt, b []byte) (_ []byte, ready bool) {
 // fail, ifLost is told. Unless PostClaim reports that it has sent nothing, EndPostedClaim must follow.
 func (l *Ledger) PostClaim(a *Attempt, process uint64, ifLost kv.Recipient) (posted bool) {
 	inbox := l.poster.Inbox()
-	if !l.poster.Post(a.next(), a.leader, kv.Posting{Tag: a.claimTag(), IfApplied: process, IfNot: inbox.Name}) {
+	posting := kv.Posting{Tag: a.claimTag(), IfApplied: process, IfNot: inbox.Name}
+	if a.txn.ID != 0 {
+		posting.Step = &kv.Step{Kind: kv.StepBegin, Txn: a.txn}
+	}
+	if !l.poster.Post(a.next(), a.leader, posting) {
 		return false
 	}
 	inbox.Expect(a.claimTag(), ifLost)
@@ -54,5 +59,6 @@ func (l *Ledger) EndPostedClaim(a *Attempt, revision uint64) (lost bool) {
 
 // AwaitAnswer reports whether the answer that a process has posted is durable. If not, Settle must follow.
 func (l *Ledger) AwaitAnswer(a *Attempt) bool {
+	a.answerPosted = true
 	return l.poster.Inbox().Await(a.answerTag()) != 0
 }

@@ -18,10 +18,10 @@ var errUnclaimed = outcome.Refused("the process has no receipt for the claim on 
 // Serve is relay.Serve with the process's half of what overlap.go describes. If the request has come ahead
 // of its claim, Serve waits for that before it calls run, and afterwards sends the answer to the store too.
 func Serve(ctx context.Context, store kv.Store, request, reply []byte, run relay.Runner) ([]byte, error) {
-	var o overlap
+	o := overlap{store: store}
 	reply, err := relay.Serve(ctx, request, reply, func(ctx context.Context, x *relay.Exchange) (relay.Result, error) {
 		if x.Claim() != "" {
-			if err := o.awaitClaim(ctx, store, x); err != nil {
+			if err := o.awaitClaim(ctx, x); err != nil {
 				return relay.Result{}, err
 			}
 		}
@@ -39,14 +39,15 @@ type overlap struct {
 	poster           kv.Poster
 	gateway, version uint64
 	waited           time.Duration
+	store            kv.Store
 }
 
 // awaitClaim returns nil once the claim is durable, and otherwise a refusal.
-func (o *overlap) awaitClaim(ctx context.Context, store kv.Store, x *relay.Exchange) error {
+func (o *overlap) awaitClaim(ctx context.Context, x *relay.Exchange) error {
 	if err := o.parse(x.Claim()); err != nil {
 		return outcome.Refused("malformed claim: %w", err)
 	}
-	poster, canPost := store.(kv.Poster)
+	poster, canPost := o.store.(kv.Poster)
 	if !canPost {
 		return errUnclaimed
 	}
@@ -58,6 +59,10 @@ func (o *overlap) awaitClaim(ctx context.Context, store kv.Store, x *relay.Excha
 		return errUnclaimed
 	}
 	o.poster, o.version, o.waited = poster, x.Version(), time.Since(began)
+	if x.Atomic() {
+		in := field.Read([]byte(x.Transaction()))
+		o.txn = kv.ReadTxn(&in)
+	}
 	x.NoteClaimWait(o.waited)
 	rpc.NoteQueued(ctx, o.waited) // The store is a queue like any other.
 	return nil
@@ -80,11 +85,27 @@ func (o *overlap) parse(claim string) error {
 
 // postAnswer posts the write that Settle would make, and reports whether it did. It leaves to the gateway an answer
 // that is not done or was streamed, and a redirect or a 304, which is stored with more of its request.
+// The gateway also decides a transaction whose reads must be checked.
 func (o *overlap) postAnswer(encoded []byte) bool {
+	var decision []byte
+	if o.txn.ID != 0 {
+		encoded, decision, _ = field.CutSuffix(encoded) // This process has just written it.
+	}
 	answer, err := relay.DecodeAnswer(encoded)
 	if err != nil || answer.Status == 0 || answer.Status/100 == 3 || len(encoded) > maxPosted {
 		return false
 	}
 	o.settle(o.version, encoded)
-	return o.poster.Post(o.next(), o.leader, kv.Posting{Tag: o.answerTag(), IfApplied: o.gateway, IfNot: o.gateway})
+	posting := kv.Posting{Tag: o.answerTag(), IfApplied: o.gateway, IfNot: o.gateway}
+	if o.txn.ID == 0 {
+		return o.poster.Post(o.next(), o.leader, posting)
+	}
+	d, err := parseDecision(o.store, decision)
+	if err != nil || answer.Outcome != relay.Done || len(d.Reads) > 0 {
+		return false
+	}
+	d.Version, d.Writes = o.version, []kv.Write{o.next()}
+	w, step := o.txn.Deciding(&d)
+	posting.Step = &step
+	return o.poster.Post(w, o.leader, posting)
 }

@@ -37,16 +37,22 @@ func (t Txn) Commit(ctx context.Context, s Store, d Decision) error {
 		err = outcome.Refused("%s", err.Error()) // Only a lock is in doubt.
 	}
 	if err == nil {
-		step := Step{Kind: StepCommit, Txn: t, Keys: d.Keys, Writes: d.Writes}
-		if d.Discard {
-			step.Kind = StepDiscard
-		}
-		err = conflictIfLost(s.Step(ctx, d.write(t.Key()), step))
+		w, step := t.Deciding(&d)
+		err = conflictIfLost(s.Step(ctx, w, step))
 	}
 	if errors.Is(err, outcome.ErrRefused) {
 		_ = t.Abort(ctx, s, d.Keys) // Otherwise it expires.
 	}
 	return err
+}
+
+// Deciding returns the last step of Commit, which is its only one if d has no Reads. Its answer has a Revision if it is OK.
+func (t Txn) Deciding(d *Decision) (Write, Step) {
+	step := Step{Kind: StepCommit, Txn: t, Keys: d.Keys, Writes: d.Writes}
+	if d.Discard {
+		step.Kind = StepDiscard
+	}
+	return d.write(t.Key()), step
 }
 
 // validate shows that there was one moment, after the last lock was taken, at which all the reads held.

@@ -26,6 +26,8 @@ type Posting struct {
 	Tag uint64
 	// IfApplied is told the revision once the write is durable, and IfNot is told if the write will never be applied.
 	IfApplied, IfNot uint64
+	// Step, if set, begins or decides a transaction. It travels in the Request.
+	Step *Step
 }
 
 // Parse reads the posting with which b begins, and returns the rest.
@@ -93,7 +95,8 @@ func (c *Client) Leader(key Key) (_ Leader, ready bool) {
 func (c *Client) Post(w Write, leader Leader, posting Posting) bool {
 	routes := c.routes.Load()
 	l, p := c.postingPath(routes, w.Key)
-	if p == nil || w.Validate() != nil {
+	request := Request{Epoch: routes.Epoch, Write: w, Step: posting.Step}
+	if p == nil || request.Validate() != nil {
 		return false
 	}
 	if p.leader() != leader {
@@ -108,7 +111,7 @@ func (c *Client) Post(w Write, leader Leader, posting Posting) bool {
 	// A later request that says so follows this one on the connection, and so cannot make it stale.
 	defer l.writes.settle(ticket.Sequence)
 	ticket.Issued = p.description.Time
-	request := Request{Epoch: routes.Epoch, Ticket: ticket, Write: w, Instant: c.instantFor(p)}
+	request.Ticket, request.Instant = ticket, c.instantFor(p)
 	message := buffer.Get(requestOverhead + len(w.Value))
 	defer message.Free()
 	message.B = field.AppendUints(message.B, posting.Tag, l.nameOf(posting.IfApplied), l.nameOf(posting.IfNot))

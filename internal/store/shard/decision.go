@@ -95,7 +95,7 @@ func (b *Batch) commit(step *kv.Step, s *session) kv.Answer {
 		d.stage = committed
 	}
 	b.decide(key, d)
-	return kv.Answer{}
+	return kv.Answer{Record: kv.Record{Revision: 1}}
 }
 
 // abort answers kv.StepAbort.

@@ -82,11 +82,11 @@ func (c *Call) Forward(ctx context.Context, conn rpc.Coalescing, client Client) 
 	}
 	var reply Reply
 	reply.Encoded, err = stream.Result()
-	if err == nil && c.Decides {
-		err = reply.cutDecision()
-	}
 	if err == nil && c.Overlapped {
 		reply.Encoded, err = reply.Overlapped.cutFrom(reply.Encoded)
+	}
+	if err == nil && c.Decides {
+		err = reply.cutDecision()
 	}
 	if err == nil {
 		reply.Answer, err = DecodeAnswer(reply.Encoded)
