@@ -40,7 +40,7 @@ Simulated Larkspur, three seeds each, with 0.1 for a module that some zone lacks
 | **8** | 2.18-2.38, 2.10-2.21, 2.02-2.04 | 0.56-0.58, 0.45-0.48, 0.44-0.45 |
 | 20 | 2.30-2.39, 2.13-2.17, 2.02-2.08 | 0.52-0.59, 0.47-0.50, 0.44-0.46 |
 
-So it costs a tenth more messages on 12 machines, a twentieth on 24 and nothing on 60. With 1,000 machines and 200 modules the longest step took 2.0 s
+The score has since been [weighted by calls](zone-outages.md#calls-that-cross-zones). So it costs a tenth more messages on 12 machines, a twentieth on 24 and nothing on 60. With 1,000 machines and 200 modules the longest step took 2.0 s
 with one zone and 1.9 s with three. With 50 zones it took 4.3 s, and the forecast for 1,000 zones took as long, so both have since been bounded.
 
 ## What the first rig run showed

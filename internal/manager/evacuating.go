@@ -34,6 +34,7 @@ func (d *dispatcher) evacuate(serving control.Version, snapshot fleet.Snapshot) 
 	sites := make(map[string]route.Site, len(snapshot.Nodes))
 	for _, n := range snapshot.Nodes {
 		site := route.Site{Zone: n.Machine.Zone, Withheld: plan.Withheld[n.Machine.Zone]}
+		site.Unlisted = site.Withheld == 1 && site.Zone == plan.Unlisted
 		if !n.Up {
 			site.Withheld = 1
 		}

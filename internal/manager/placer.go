@@ -202,9 +202,8 @@ func (p *placer) step() time.Duration {
 	asked := planner.Controls{
 		Frozen: controls.Frozen || p.release.Version < rollouts.Serving.Version, Rollout: heldByRollout(rollouts, p.release.Version, snapshot.Nodes),
 		Apart: controls.Apart, Lease: lease.Stretch(rollouts.Lease), Silent: silences(p.release, snapshot), Rest: rest,
-		Evacuating: r.evacuation.Load().Resting != "",
 	}
-	machines := placeable(p.release, snapshot, controls)
+	machines := placeable(p.release, snapshot, controls, r.evacuation.Load().Withheld)
 	var plan control.Plan
 	var changed bool
 	if !p.survive(func() { plan, changed = p.planner.Step(clock.Now(), machines, asked) }) {
@@ -277,12 +276,13 @@ func (p *placer) log(state *planner.State) error {
 }
 
 // placeable returns the machines on which a version can be placed.
-func placeable(release *control.Release, snapshot fleet.Snapshot, controls *admin.Controls) []planner.Machine {
+func placeable(release *control.Release, snapshot fleet.Snapshot, controls *admin.Controls, withheld map[string]float64) []planner.Machine {
 	machines := make([]planner.Machine, 0, len(snapshot.Nodes))
 	for _, n := range snapshot.Nodes {
 		if status := n.Of(release); n.Up && status.Problem == "" && plausible(release, status) {
 			machines = append(machines, planner.Machine{
 				Machine: n.Machine, Processes: status.Processes, Draining: emptying(n, controls), Slowed: n.Slowed || n.Overloaded,
+				Withheld: withheld[n.Machine.Zone] > 0,
 			})
 		}
 	}

@@ -54,6 +54,8 @@ type ring struct {
 	// keyed is set if callers need every replica. All then share the list ready.
 	keyed bool
 	ready []control.Peer
+	// listed is replicas, but without the incarnations of those that are left out of ready.
+	listed []control.Peer
 	// filling is set while most of a new version's replicas have yet to start. A window
 	// then waits for its own, since the first to be ready would get the whole fleet's dials.
 	filling bool
@@ -103,10 +105,8 @@ func (d *Directory) Update(plan control.Plan, stage control.Stage, machines []Ma
 				continue
 			}
 			peer := peerOf(name, slot.Name, plan.Routes.Shapes[slot.Shape], processes[name])
-			r := &rings[slot.Shape]
-			r.replicas = append(r.replicas, peer)
+			rings[slot.Shape].replicas = append(rings[slot.Shape].replicas, peer)
 			if peer.Incarnation != 0 {
-				r.ready = append(r.ready, peer)
 				s.own = append(s.own, ownPeer{slot.Shape, peer})
 			}
 		}
@@ -117,6 +117,10 @@ func (d *Directory) Update(plan control.Plan, stage control.Stage, machines []Ma
 		d.seats[name] = s
 	}
 	for i := range rings {
+		rings[i].list(d.sites)
+		if len(rings[i].ready) == 0 {
+			rings[i].list(nil)
+		}
 		rings[i].modules = plan.Routes.Shapes[i].Modules
 		rings[i].keyed = slices.ContainsFunc(rings[i].modules, func(m int) bool { return d.program.Modules[m].Keyed })
 		rings[i].filling = stage == control.Starting && 2*len(rings[i].ready) < len(rings[i].replicas)
@@ -135,6 +139,16 @@ func (d *Directory) Update(plan control.Plan, stage control.Stage, machines []Ma
 		if _, up := processes[name]; !planned && !up {
 			delete(d.given, name)
 			delete(d.steered, name)
+		}
+	}
+}
+
+// list fills in the replicas that callers are told of.
+func (r *ring) list(sites map[string]Site) {
+	r.listed = make([]control.Peer, len(r.replicas))
+	for i, peer := range r.replicas {
+		if peer.Incarnation != 0 && !sites[peer.Machine].Unlisted {
+			r.listed[i], r.ready = peer, append(r.ready, peer)
 		}
 	}
 }
@@ -183,7 +197,7 @@ func (r ring) window(s shapeRank, shape int) []control.Peer {
 	}
 	peers := make([]control.Peer, 0, width)
 	for i := first; len(peers) < width && i < first+reach; i++ {
-		if peer := r.replicas[i%n]; peer.Incarnation != 0 {
+		if peer := r.listed[i%n]; peer.Incarnation != 0 {
 			peers = append(peers, peer)
 		}
 	}

@@ -11,6 +11,9 @@ type Site struct {
 	Zone string
 	// Withheld is a part, up to 1, of the calls and keys that it would get, and so of the calls that it would make.
 	Withheld float64
+	// Unlisted keeps it out of the others' peers while its shape has a replica elsewhere. A router
+	// whose partner is backed up would otherwise turn to it, and prefer it for being idle.
+	Unlisted bool
 }
 
 func (s Site) share() float64 { return max(1-s.Withheld, leastShare) }

@@ -62,7 +62,7 @@ func TestCallsStayInTheirZoneAndLeaveOneFromWhichWorkIsWithheld(t *testing.T) {
 		plan.Routes.Shapes[0].Demand = []control.Share{{Shape: 1, Weight: 1}}
 		sites := map[string]Site{}
 		for i, m := range machines {
-			sites[m.Name] = []Site{{"a", withheld}, {"b", 0}, {"c", 0}}[i%3]
+			sites[m.Name] = []Site{{Zone: "a", Withheld: withheld}, {Zone: "b"}, {Zone: "c"}}[i%3]
 		}
 		d := NewDirectory(testProgram, new(Balancer))
 		d.Locate(sites)
@@ -83,6 +83,25 @@ func TestCallsStayInTheirZoneAndLeaveOneFromWhichWorkIsWithheld(t *testing.T) {
 			weight, listed := d.Steering(m.Name).Owners[m.Name]
 			if listed != (sites[m.Name].Withheld > 0) || weight > 0.01 {
 				t.Errorf("%s, at %v, has a weight of %v as an owner of keys", m.Name, sites[m.Name], weight)
+			}
+		}
+	}
+}
+
+func TestAnUnlistedMachineIsAPeerOnlyIfItsShapeHasNoOther(t *testing.T) {
+	plan, machines := fleetOf(6, 1, 6)
+	sites := map[string]Site{}
+	for i, m := range machines {
+		sites[m.Name] = []Site{{Zone: "a", Withheld: 1, Unlisted: true}, {Zone: "b"}, {Zone: "c"}}[i%3]
+	}
+	d := NewDirectory(testProgram, new(Balancer))
+	d.Locate(sites)
+	d.Update(plan, control.Alone, machines)
+	for _, m := range machines {
+		for shape, peers := range d.Peers(m.Name).ByShape {
+			unlisted := slices.ContainsFunc(peers, func(p control.Peer) bool { return sites[p.Machine].Unlisted && p.Machine != m.Name })
+			if len(peers) == 0 || unlisted && shape != 1 {
+				t.Errorf("%s has the peers %v for shape %d", m.Name, peers, shape)
 			}
 		}
 	}

@@ -21,5 +21,5 @@ Many of those loads fit no layout, and no run has a rollout. The figures are the
 
 Over all six seeds, 24 of the 98 fleets that were told "survives" used to lose over a second of traffic. Now 1 of 96 does.
 
-**Still open.** That one has six machines, and loses 1.8 s. `TestTheForecastHoldsNearItsBoundOnSixMachines` is an expected failure. So is the goal of
-15 s in `TestSurvivorsThatAreOutOfRoomRegroupAtOnceEvenInARollout`.
+That one had six machines, and lost 1.8 s. It and the goal of 15 s for a regrouping were [closed later](../zone-outages.md).
+`TestTheForecastHoldsNearItsBoundOnSixMachines` and `TestSurvivorsThatAreOutOfRoomRegroupAtOnceEvenInARollout` now assert both.

@@ -54,8 +54,8 @@ type Plan struct {
 	Closed map[string]bool
 	// Lossy is the zone that loses packets, if one does, whether or not the others have room for its work.
 	Lossy string
-	// Resting is the zone from which work is withheld although it is not drained, if there is one.
-	Resting string
+	// Unlisted is the zone that has yet to begin its way back, if there is one. The others need no links to it.
+	Unlisted string
 }
 
 // A Controller remembers which zones were up. The zero value is ready, and takes none of its first Step's for new.
@@ -107,8 +107,11 @@ func (c *Controller) Step(now clock.Time, machines []Machine, drained []string) 
 	if c.resting != "" {
 		plan.Withheld[c.resting] = 1 - float64(max(c.recovered-warmTime, 0))/float64(rampTime)
 	}
+	if c.recovered == 0 {
+		plan.Unlisted = c.resting
+	}
 
-	plan.Lossy, plan.Resting = c.lossy, c.resting
+	plan.Lossy = c.lossy
 	for zone, withheld := range plan.Withheld {
 		for _, m := range all[zone][:int(withheld*float64(len(all[zone])))] {
 			plan.Closed[m.Name] = true

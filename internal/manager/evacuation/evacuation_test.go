@@ -65,6 +65,20 @@ func TestAZoneReturnsGraduallyOnceItsModulesHaveStarted(t *testing.T) {
 	w.after(8, "a", 0)
 }
 
+func TestAZoneIsListedAgainBeforeItGetsWork(t *testing.T) {
+	w := newWorld(t, 0.5, "a", "b", "c")
+	w.zones["a"].Loss[0] = 0.02
+	w.after(10, "a", 1)
+	if w.plan.Unlisted != "a" {
+		t.Errorf("while it loses packets, the plan is %+v", w.plan)
+	}
+	w.zones["a"].Loss[0] = 0
+	w.after(1, "a", 1)
+	if w.plan.Unlisted != "" {
+		t.Errorf("once the loss has ended, the plan is %+v", w.plan)
+	}
+}
+
 func TestAZoneReturnsAtOnceIfItIsNeeded(t *testing.T) {
 	for _, need := range []func(*world){
 		func(w *world) { w.lose("b") },

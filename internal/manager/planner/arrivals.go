@@ -35,9 +35,9 @@ func (p *Planner) arrivals(serving layout.Layout) [][]float64 {
 		byRoute[route] = make([]float64, len(serving))
 	}
 	requests := make([]float64, len(byRoute))
-	for _, m := range p.present {
+	for _, m := range p.working {
 		if kind := servingKind(serving, m); kind >= 0 && p.reporting(m) {
-			even[kind] += 1 / float64(len(p.present))
+			even[kind] += 1 / float64(len(p.working))
 			for route, mean := range m.requests {
 				byRoute[route][kind] += mean.Value
 				requests[route] += mean.Sum()

@@ -28,8 +28,13 @@ type fleet struct {
 	byName map[string]*machine
 	// all adds the absent to those present, and members leaves out the draining.
 	all, present, members []*machine
+	// working holds the present machines that get their whole share of the work.
+	working []*machine
 	// expected counts the absent machines that are expected back.
 	expected int
+	// arrivedAt is when a machine that was not expected last joined a placed fleet. A zone's
+	// machines come one by one, so more are then expected.
+	arrivedAt clock.Time
 }
 
 type machine struct {
@@ -44,6 +49,8 @@ type machine struct {
 	here, known, joined bool
 	former              layout.Set
 	seenAt              clock.Time
+	// resting is set while work is withheld from its zone.
+	resting bool
 	// usage is the cores in use, as of usageAt. It is calm if all of it was
 	// measured after the last disturbance.
 	usage         float64
@@ -85,12 +92,15 @@ func (p *Planner) readFleet(machines []Machine, controls Controls) bool {
 	p.controls.Apart = slices.Clone(controls.Apart)
 	p.controls.Lease = cmp.Or(controls.Lease, defaultLease)
 	if p.all == nil {
-		p.probedAt = p.now
+		p.probedAt, p.migration.progressAt = p.now, p.now
 		p.expectEarlier()
 	}
 	clear(p.growth.seen)
 	for i := range machines {
 		in := &machines[i]
+		if m := p.byName[in.Name]; p.placed && (m == nil || !m.here && p.now.Sub(m.seenAt) >= expectedFor) {
+			p.arrivedAt = p.now
+		}
 		m := p.machineNamed(in.Name)
 		p.noteCrashes(m, in.Processes)
 		changed = p.readProcesses(m, in.Processes) || changed
@@ -109,7 +119,7 @@ func (p *Planner) readFleet(machines []Machine, controls Controls) bool {
 		if altered {
 			p.dropUnlabelled(m)
 		}
-		m.seenAt, m.incarnation = p.now, in.Incarnation
+		m.seenAt, m.incarnation, m.resting = p.now, in.Incarnation, in.Withheld
 		if in.Slowed {
 			m.slowedAt = p.now
 		}
@@ -119,20 +129,29 @@ func (p *Planner) readFleet(machines []Machine, controls Controls) bool {
 		if silence, down := controls.Silent[m.Name]; down {
 			m.seenAt = max(m.seenAt, p.now.Add(-silence))
 		}
-		if away := p.now.Sub(m.seenAt); away > rememberedFor {
+		if p.now.Sub(m.seenAt) > rememberedFor {
 			delete(p.byName, m.Name)
 			changed = true
-		} else if !m.here && away < expectedFor {
+		} else if !m.here && p.expects(m) {
 			expected++
 		}
 	}
 	if changed = changed || expected != p.expected; changed {
 		p.listMachines(machines)
 	}
+	p.working = slices.DeleteFunc(slices.Clone(p.present), func(m *machine) bool { return m.resting })
+	if len(p.working) == 0 {
+		p.working = p.present
+	}
 	if changed = p.readFailures() || changed; changed {
 		p.deriveRules()
 	}
 	return changed
+}
+
+// expects reports whether an absent machine is expected back.
+func (p *Planner) expects(m *machine) bool {
+	return p.now.Sub(m.seenAt) < expectedFor || !m.Draining && p.within(expectedFor, p.arrivedAt)
 }
 
 func sameMachine(a, b control.Machine) bool {
@@ -193,7 +212,7 @@ func (p *Planner) listMachines(machines []Machine) {
 		}
 		switch {
 		case !m.here:
-			if p.now.Sub(m.seenAt) < expectedFor {
+			if p.expects(m) {
 				p.expected++
 			}
 			continue

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/manager/planner/simulate"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 // An autoscaler follows the forecast, so one that took a busy fleet for an idle one would remove most of it.
@@ -89,6 +88,19 @@ func TestTheForecastHoldsNearItsBoundInUnevenZones(t *testing.T) {
 
 func TestTheForecastHoldsNearItsBoundOnSixMachines(t *testing.T) {
 	t.Parallel()
-	_, err := brokenForecast(t, 5, 1.3, 2, 2, 2)
-	knownbug.Expect(t, "forecast-near-its-bound", err)
+	survivors := 0
+	for _, seed := range []uint64{5, 9} {
+		for _, rate := range []float64{0.4, 0.8, 1.1, 1.3} {
+			survives, err := brokenForecast(t, seed, rate, 2, 2, 2)
+			if err != nil {
+				t.Errorf("with seed %d, at %v times the rate: %v", seed, rate, err)
+			}
+			if survives {
+				survivors++
+			}
+		}
+	}
+	if survivors == 0 {
+		t.Error("no load was light enough to survive")
+	}
 }

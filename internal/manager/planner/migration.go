@@ -39,6 +39,9 @@ type migration struct {
 	endedAt clock.Time
 }
 
+// optional reports whether the move leaves a layout that was carrying its traffic.
+func (j *migration) optional() bool { return j.staggered && !j.first && !j.urgent }
+
 // adopt sends each member toward a new set of modules.
 func (p *Planner) adopt(wants []layout.Set, why cause, share float64) {
 	p.migration = migration{
@@ -79,8 +82,15 @@ func (p *Planner) servingReplicas() []int {
 	return replicas
 }
 
+// committed reports whether a move is under way that no other may replace. The survivors
+// of a zone's loss cannot wait for one that was not chosen to end their overload.
+func (p *Planner) committed() bool {
+	j := &p.migration
+	return j.cause != none && (j.cause == regroup && j.urgent || !p.outOfRoom())
+}
+
 func (p *Planner) paused() bool {
-	frozen := p.controls.Frozen || p.controls.Rollout && !p.migration.first
+	frozen := p.controls.Frozen || (p.controls.Rollout || p.zoneIsLost()) && !p.migration.first
 	return frozen && p.migration.cause == regroup && !p.migration.urgent
 }
 
@@ -129,6 +139,9 @@ func (p *Planner) endJourney() {
 	if p.migration.cause != none {
 		if p.migration.noted {
 			p.note("%s has ended", p.migration.cause)
+		}
+		if p.migration.optional() {
+			p.revision++
 		}
 		p.migration = migration{endedAt: p.now}
 	}

@@ -3,6 +3,7 @@ package planner
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/placewell/placewell/internal/manager/planner/layout"
 	"github.com/placewell/placewell/internal/manager/planner/move"
@@ -36,11 +37,14 @@ func (o offer) paysWithin(seconds float64, machines int) bool {
 
 // affordablePace returns the part of the fleet that may change at once for the offer, or 0 if none may.
 func (p *Planner) affordablePace(model *layout.Model, current layout.Layout, why replanReason) float64 {
+	const aftermath = 10 * time.Second
 	o, failing := &p.review.offer, p.overload()
 	total, ok := p.usageOf(everyMachine)
+	before := peakCPU(model, model.Balance(current, roughIterations))
+	after := peakCPU(model, model.Balance(o.reached, roughIterations))
 	switch {
-	// A lost zone leaves modules with few replicas, and the score would pay any price to mend that. It is not worth failed requests.
-	case failing == 0 && o.overloads && p.informed && p.zoneIsLost():
+	// The score would pay any price to give a lost zone's modules their replicas back. Only relief for the busiest kind is worth a move.
+	case failing == 0 && p.informed && p.zoneIsLost() && (o.overloads || before < (1+2*minGain)*after || p.within(aftermath, p.outage.resizedAt)):
 		return 0
 	case failing == 0 && o.share == hurriedShare: // the overload in which it was found has ended
 		return p.affordableShare()
@@ -48,9 +52,11 @@ func (p *Planner) affordablePace(model *layout.Model, current layout.Layout, why
 	case failing == 0 || !ok || why != lasting && o.gain >= largeGain:
 		return o.share
 	}
-	before := peakCPU(model, model.Balance(current, roughIterations))
-	after := peakCPU(model, model.Balance(o.reached, roughIterations))
 	load := p.profile.Arriving() * model.Traffic.Call * after / total.Available
+	// At first, a zone's loss fails requests by itself. They are no reason to leave a layout that should have the CPU for the load.
+	if p.within(aftermath, p.outage.resizedAt) && load*before/after < 1 {
+		return 0
+	}
 	return min(o.share, paceInOverload(failing, before/after, load))
 }
 
@@ -133,7 +139,9 @@ func (p *Planner) quote(model *layout.Model, current, target layout.Layout, chan
 	members := movable(p.members)
 	o = offer{target: target, wants: move.Assign(&p.rules, members, target), share: p.affordableShare()}
 	target = p.fit(model, o.wants, changePrice)
-	gain := (model.Score(current) - model.Score(target)) / model.RequestCPU()
+	// Only what requests pay is a reason to hurry. A risk, such as a module's having one replica, is not.
+	paid := func(l layout.Layout) float64 { return model.Score(l) - model.Overhead() }
+	gain := (paid(current) - paid(target)) / model.RequestCPU()
 	if gain > largeGain {
 		o.share = max(o.share, briskShare)
 	}
@@ -177,13 +185,10 @@ func (p *Planner) rehearse(model *layout.Model, current layout.Layout, wants []l
 	cost, cpu := model.Cost(current), model.RequestCPU()
 	peak := func(flows *layout.Flows) float64 { return use * peakCPU(model, flows) / cpu }
 	bar := max(safe, peak(model.Balance(current, roughIterations)))
-	var between layout.Layout
 	pace := move.Pace{Live: true, Share: share, Staggered: p.canStagger(), Before: p.rules.Replicas(current)}
-	r.ends = move.Rehearse(&p.rules, movable(p.members), wants, pace, func(machines []*move.Machine) {
-		between = between[:0]
-		for i, m := range machines {
-			between, _ = between.With(p.members[i].kind(m.Serving))
-		}
+	stages, ends := stagesOf(&p.rules, p.members, wants, pace)
+	r.ends = ends
+	for _, between := range stages {
 		loss := max(0, model.Cost(between)-cost) / cpu
 		// Weights are worked out only if the cheapest routing would not do.
 		if model.Spread(); peak(&model.Flows) > bar {
@@ -192,7 +197,19 @@ func (p *Planner) rehearse(model *layout.Model, current layout.Layout, wants []l
 			}
 		}
 		r.seconds += roundSeconds
-		r.price += loss * roundSeconds * float64(len(machines))
-	})
+		r.price += loss * roundSeconds * float64(len(p.members))
+	}
 	return r
+}
+
+// stagesOf returns the layouts that would serve in each round of a move, and where each machine would end.
+func stagesOf(rules *layout.Rules, machines []*machine, wants []layout.Set, pace move.Pace) (stages []layout.Layout, ends []layout.Set) {
+	ends = move.Rehearse(rules, movable(machines), wants, pace, func(round []*move.Machine) {
+		var stage layout.Layout
+		for i, m := range round {
+			stage, _ = stage.With(machines[i].kind(m.Serving))
+		}
+		stages = append(stages, stage)
+	})
+	return stages, ends
 }

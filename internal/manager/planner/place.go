@@ -26,16 +26,22 @@ func (p *Planner) place() {
 		return
 	}
 	p.admitJoiners()
+	known := p.problem != nil
+	if p.migration.optional() && p.zoneIsLost() {
+		p.stayPut()
+	}
 	current := p.wanted()
-	known, broken := p.problem != nil, p.rules.Check(current)
+	broken := p.rules.Check(current)
 	if p.problem = nil; broken == nil {
 		return
 	}
+	random := p.random
 	if !known {
+		random = firstRepairRandom()
 		p.note("the layout needs repair on %d machines: %v", len(p.members), broken)
 	}
 	var repaired layout.Layout
-	repaired, p.problem = search.Repair(&p.rules, current.Alike(), p.random)
+	repaired, p.problem = search.Repair(&p.rules, current.Alike(), random)
 	if p.problem != nil && p.forgetGrowth() {
 		repaired, p.problem = search.Repair(&p.rules, current.Alike(), p.random)
 	}
@@ -108,11 +114,15 @@ func (p *Planner) placeFirst() {
 // misses a rollout comes back with its share of each kind.
 func (p *Planner) rememberAbsent() {
 	for name, silence := range p.controls.Silent {
-		if modules, had := p.earlier[name]; had && p.informed && p.byName[name] == nil {
-			m := p.machineNamed(name)
-			m.former, m.seenAt = modules, p.now.Add(-silence)
-			p.all = append(p.all, m)
+		modules, had := p.earlier[name]
+		if !had || !p.informed {
+			continue
 		}
+		if p.byName[name] == nil {
+			p.all = append(p.all, p.machineNamed(name))
+		}
+		m := p.byName[name]
+		m.former, m.seenAt = modules, p.now.Add(-silence)
 	}
 	slices.SortFunc(p.all, func(a, b *machine) int { return cmp.Compare(a.Name, b.Name) })
 	p.rules.Zones = p.equalZones()
@@ -142,8 +152,9 @@ func (p *Planner) entries() (modules layout.Set) {
 }
 
 // admitJoiners gives each member without a place its former one, as far as the
-// rules still allow, or else a copy of the busiest kind. No other machine changes.
+// rules still allow. A new one gets the kind that its zone most lacks, or else a copy of the busiest. No other machine changes.
 func (p *Planner) admitJoiners() {
+	const lackWeight = 1e6 // Any lack outweighs any difference in load.
 	replicas := p.rules.Replicas(p.wanted())
 	var fresh []*machine
 	for _, m := range p.members {
@@ -159,6 +170,7 @@ func (p *Planner) admitJoiners() {
 	kinds, model := p.wanted(), p.model()
 	model.Estimate(kinds)
 	pressure, _ := model.Busyness(&model.Flows, model.Shares(), nil)
+	census := p.takeCensus()
 	for _, m := range fresh {
 		var modules layout.Set
 		best, most := -1, 0.0
@@ -166,8 +178,11 @@ func (p *Planner) admitJoiners() {
 			// A partial copy takes on only a part of the kind's work.
 			copied := p.allowedPart(m, kind.Modules, replicas)
 			relief := (pressure[k] + 0.01) * float64(copied.Len()) / float64(max(kind.Modules.Len(), 1))
-			if copied != kind.Modules {
+			lack := census.lack(m.Zone, kind.Modules)
+			if copied != kind.Modules || lack == 0 && !p.allowsOneInEachZone(kind.Modules, replicas) {
 				relief /= 4
+			} else {
+				relief += lackWeight * lack
 			}
 			if relief > most {
 				best, most, modules = k, relief, copied
@@ -178,6 +193,7 @@ func (p *Planner) admitJoiners() {
 			pressure[best] = (pressure[best]+0.01)*float64(kinds[best].Count-1)/float64(kinds[best].Count) - 0.01
 		}
 		p.join(m, modules, replicas)
+		census.add(m)
 	}
 }
 

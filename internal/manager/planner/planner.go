@@ -37,6 +37,9 @@ type Machine struct {
 	Draining bool
 	// Slowed says that requests leave it little CPU for starting modules.
 	Slowed bool
+	// Withheld says that the manager keeps work from its zone. Routing is then planned for the other
+	// machines alone, and no module moves, since its CPU says nothing of the layout.
+	Withheld bool
 }
 
 // Controls is what the manager and the operator ask of placement.
@@ -46,8 +49,6 @@ type Controls struct {
 	// Rollout is as Frozen, except that a layout made without traffic is replaced:
 	// it may be unable to carry the load until the rollout ends.
 	Rollout bool
-	// Evacuating is as Rollout. It is set while a zone's machines are kept idle, so that their CPU says nothing of the layout.
-	Evacuating bool
 	// Apart lists pairs of modules, by name, that may not share a process.
 	Apart [][2]string
 	// Lease is how long a machine that is left out may go on running modules, which
@@ -107,6 +108,7 @@ type Planner struct {
 	disturbedAt clock.Time
 	// saturatedAt is when a machine last reported that requests took all its CPU.
 	saturatedAt clock.Time
+	outage      outage
 	migration   migration
 	review      review
 	routing     routing
@@ -186,11 +188,7 @@ func (p *Planner) Step(now clock.Time, machines []Machine, controls Controls) (c
 	p.now = now
 	resized := len(machines) != len(p.present)
 	changed := p.readFleet(machines, controls)
-	if resized && p.zoneIsLost() {
-		// Means that span the loss would make some machines seem faster than they are, and
-		// routing would swamp those. The next report of each still covers some time before it.
-		p.disturbedAt = now.Add(profile.Period)
-	}
+	p.watchZones(resized)
 	switch {
 	case !p.placed && !p.unsized.Empty():
 		p.probe()
@@ -203,7 +201,9 @@ func (p *Planner) Step(now clock.Time, machines []Machine, controls Controls) (c
 	p.advance()
 	p.noteHolders()
 	p.noteCopies()
-	if p.controls.Frozen || p.controls.Rollout || p.controls.Evacuating || p.migration.cause != none || !p.live {
+	// A rollout's CPU would distort the costs. But a lost zone's survivors must be kept even, and routing does that by the costs.
+	distorted := p.controls.Rollout && (!p.zoneIsLost() || p.profile.Arriving() == 0)
+	if p.controls.Frozen || distorted || p.evacuating() || p.migration.cause != none || !p.live {
 		p.disturbedAt = max(p.disturbedAt, now)
 	}
 	p.judgeReadiness()

@@ -31,6 +31,8 @@ const (
 	minPause, maxPause = 4 * time.Second, 10 * time.Minute
 	settleTime         = 6 * time.Second
 	smallFleet         = 24
+	// A zone's loss is taken to last lossOutlastsShift times as long as a shift in traffic of the same age.
+	lossOutlastsShift = 5
 )
 
 // review looks for a better layout, and decides when to move to it.
@@ -99,15 +101,15 @@ func (p *Planner) reviewPeriodically() {
 	// the layout is failing: it may be the reason for their silence.
 	const tolerableAbsence = 0.02
 	absent := float64(p.expected) > tolerableAbsence*float64(len(p.members))
-	if !p.live || p.problem != nil || p.migration.cause != none || len(p.members) <= 1 {
+	if !p.live || p.problem != nil || p.committed() || len(p.members) <= 1 {
 		return
 	}
 	why := p.replanReason()
-	if why == "" || absent && p.informed && p.overload() == 0 {
+	if why == "" || absent && p.informed && p.overload() == 0 && !p.outOfRoom() {
 		return
 	}
 	p.consider(why, min(elapsed, 2*profile.Period).Seconds())
-	if why == lasting && !r.spread && !absent && !p.zoneIsLost() && p.migration.cause == none && p.overload() == 0 {
+	if why == lasting && !r.spread && !absent && !p.within(expectedFor, p.arrivedAt) && p.migration.cause == none && p.overload() == 0 {
 		p.respread()
 	}
 }
@@ -130,8 +132,12 @@ func (p *Planner) replanReason() replanReason {
 		return firstTraffic
 	case p.outOfRoom():
 		return lasting
+	// A move takes CPU that a lost zone's survivors lack, and would have to be undone when the zone
+	// returns. The first measurements after that are of cold machines.
+	case p.evacuating(), p.within(expectedFor, p.outage.lastedTo) && p.overload() == 0:
+		return ""
 	// What a burst does to the costs says nothing about the layout to keep.
-	case p.controls.Rollout, p.controls.Evacuating, p.profile.InBurst() && p.overload() == 0:
+	case p.controls.Rollout, p.profile.InBurst() && p.overload() == 0:
 		return ""
 	case !p.review.provisional:
 		return lasting
@@ -177,6 +183,9 @@ func (p *Planner) consider(why replanReason, seconds float64) {
 	default:
 		if !p.profile.InBurst() {
 			o.overload = p.overload()
+		}
+		if p.outOfRoom() {
+			seconds *= lossOutlastsShift
 		}
 		accept = r.strategy.accepts(*o, len(p.members), seconds)
 	}

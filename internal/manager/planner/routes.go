@@ -75,6 +75,8 @@ func (p *Planner) steer(stranded layout.Set) *control.Routes {
 	var offered, serving layout.Layout
 	for _, m := range p.present {
 		offered, _ = offered.With(m.kind(m.Serving))
+	}
+	for _, m := range p.working {
 		serving, _ = serving.With(m.kind(m.Routed()))
 	}
 	for _, m := range p.all {
@@ -123,7 +125,7 @@ func (p *Planner) weigh(earlier *routing) *control.Routes {
 			rules.Classes[c].Cores = p.rules.Classes[c].Cores
 		}
 	}
-	rules.Classes[0].Machines = len(p.present)
+	rules.Classes[0].Machines = len(p.working)
 	r.traffic = p.profile.Traffic().Under(p.profile.Latest())
 	model := layout.NewModel(&rules, r.traffic)
 	model.Received = p.arrivals(r.serving)
@@ -193,7 +195,7 @@ func (p *Planner) entryShares(model *layout.Model, home, route, entry int) []con
 func (p *Planner) shares(module int, weights []float64) (shares []control.Share) {
 	r, total := &p.routing, floats.Sum(weights)
 	for k, kind := range r.serving {
-		fair := total * float64(kind.Count) / float64(len(p.present))
+		fair := total * float64(kind.Count) / float64(len(p.working))
 		if weights[k] <= min(leastWeight*slices.Max(weights), leastFair*fair) || !kind.Modules.Has(module) {
 			continue
 		}

@@ -26,6 +26,8 @@ type State struct {
 	// the layout of the version before, which the first one starts from.
 	Unplaced  bool        `cbor:",omitempty" json:",omitempty"`
 	Inherited []KindState `cbor:",omitempty" json:",omitempty"`
+	// Regrouping says that the machines are taking turns to get to Kinds, in a move that may be paused or given up.
+	Regrouping bool `cbor:",omitempty" json:",omitempty"`
 	// Informed is set if the layout was chosen for measured traffic.
 	Informed bool
 	Profile  profile.Saved
@@ -69,6 +71,7 @@ type KindState struct {
 // State returns what is worth keeping. Log it when Revision has changed.
 func (p *Planner) State() *State {
 	s := &State{Format: stateFormat, Version: p.version, Informed: p.informed, Profile: p.profile.Save(), Doubt: p.doubt}
+	s.Regrouping = p.migration.optional()
 	for m, module := range p.rules.Modules {
 		s.Modules = append(s.Modules, ModuleState{
 			Name: module.Name, Memory: p.measured[m], StartSeconds: module.Start, Hint: p.hints[m],
@@ -185,6 +188,9 @@ func (p *Planner) load(s *State) {
 	// The last leader may have let it serve, so it is treated as if it does.
 	if same && len(s.Kinds) > 0 && p.unsized.Empty() {
 		p.placed, p.live, p.restored = true, true, s.Kinds
+		if s.Regrouping {
+			p.migration = migration{cause: regroup, staggered: true}
+		}
 	}
 }
 

@@ -26,12 +26,12 @@ func (p *Planner) noteUsage(now clock.Time, m *machine, report control.Report) {
 	}
 }
 
-// usageOf returns the CPU of the present machines that match. Those that have not
+// usageOf returns the CPU of the working machines that match. Those that have not
 // reported lately are taken to be like the rest; if none has, it returns false.
 func (p *Planner) usageOf(matches func(*machine) bool) (profile.Usage, bool) {
 	var reported profile.Usage
 	var available float64
-	for _, m := range p.present {
+	for _, m := range p.working {
 		if !matches(m) {
 			continue
 		}

@@ -1,65 +1,17 @@
 package planner
 
 import (
-	"cmp"
-	"fmt"
-	"maps"
-	"math"
-	"math/rand/v2"
 	"slices"
-	"strings"
+	"time"
 
+	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/manager/planner/layout"
 	"github.com/placewell/placewell/internal/manager/planner/move"
-	"github.com/placewell/placewell/internal/manager/planner/search"
+	"github.com/placewell/placewell/internal/manager/planner/profile"
 )
 
-const (
-	// survivableCPU is the most that the busiest machines may need of their CPU once a zone is lost.
-	survivableCPU = 0.85
-	// With more than mostZones, each is too small a part of the fleet to be worth a copy of every kind.
-	mostZones = 5
-	// forecastIterations of Balance are a third of what routing takes, since every status asks for a forecast.
-	forecastIterations = 40
-)
-
-// ZoneLoss says how the fleet would fare at its present load, if it lost the zone that it can least spare.
-type ZoneLoss struct {
-	Zone     string `json:"zone"`
-	Survives bool   `json:"survives"`
-	// CPU is the share of their cores that the busiest of the other machines would need. It may be above 1.
-	CPU float64 `json:"cpu"`
-	// Confined lists the modules that run only in the zone, and Homeless those of them that the other machines could not run.
-	Confined []string `json:"confined,omitempty"`
-	Homeless []string `json:"homeless,omitempty"`
-	// Stops names the managers or a shard, if the loss would take its majority. The planner's caller sets it.
-	Stops string `json:"stops,omitempty"`
-	// MachinesNeeded is how many machines like these, spread evenly over the zones, would survive.
-	MachinesNeeded int `json:"machines_needed"`
-}
-
-func (l ZoneLoss) String() string {
-	switch cpu := fmt.Sprintf("the busiest machines would need %.0f%% of their CPU", 100*l.CPU); {
-	case l.Stops != "":
-		return fmt.Sprintf("would NOT survive the loss of zone %s: it would stop %s", l.Zone, l.Stops)
-	case len(l.Homeless) > 0:
-		return fmt.Sprintf("would NOT survive the loss of zone %s: the others lack the memory or the labels for %s", l.Zone, strings.Join(l.Homeless, ", "))
-	case !l.Survives:
-		return fmt.Sprintf("would NOT survive the loss of zone %s: %s; it takes %d machines, spread evenly", l.Zone, cpu, l.MachinesNeeded)
-	case len(l.Confined) > 0:
-		return fmt.Sprintf("would survive the loss of zone %s once %s had started elsewhere: %s", l.Zone, strings.Join(l.Confined, ", "), cpu)
-	default:
-		return "would survive the loss of any one: " + cpu
-	}
-}
-
-// gravity ranks the losses of different zones.
-func (l ZoneLoss) gravity() int {
-	if !l.Survives {
-		return 2
-	}
-	return min(len(l.Confined), 1)
-}
+// With more than mostZones, each is too small a part of the fleet to be worth a copy of every kind.
+const mostZones = 5
 
 // zoneSizes counts machines by zone.
 func zoneSizes(machines []*machine) map[string]int {
@@ -68,6 +20,42 @@ func zoneSizes(machines []*machine) map[string]int {
 		sizes[m.Zone]++
 	}
 	return sizes
+}
+
+// A census counts the members that are to run each set of modules, by zone.
+type census map[layout.Set]map[string]int
+
+func (p *Planner) takeCensus() census {
+	c := census{}
+	for _, m := range p.members {
+		if m.joined {
+			c.add(m)
+		}
+	}
+	return c
+}
+
+func (c census) add(m *machine) {
+	if c[m.Want] == nil {
+		c[m.Want] = map[string]int{}
+	}
+	c[m.Want][m.Zone]++
+}
+
+// lack returns by what part a zone has fewer machines with those modules than the zone that has most.
+func (c census) lack(zone string, modules layout.Set) float64 {
+	most := 1
+	for _, count := range c[modules] {
+		most = max(most, count)
+	}
+	return 1 - float64(c[modules][zone])/float64(most)
+}
+
+// allowsOneInEachZone reports whether the modules' limits let every zone have another replica. One zone's alone would be lost with that zone.
+func (p *Planner) allowsOneInEachZone(modules layout.Set, replicas []int) bool {
+	return !slices.ContainsFunc(modules.And(p.limited).List(), func(module int) bool {
+		return replicas[module]+p.rules.Zones > p.rules.Modules[module].Limit
+	})
 }
 
 // equalZones returns how many zones of the size of the largest the members would fill. While a zone
@@ -96,6 +84,32 @@ func (p *Planner) zoneIsLost() bool {
 	return zoned && missing*mostZones >= len(p.all)
 }
 
+// outage dates the last loss of a zone.
+type outage struct {
+	// resizedAt is when machines last came or went during it. lastedTo is when a zone was last lost, or had work withheld.
+	resizedAt, lastedTo clock.Time
+}
+
+func (p *Planner) watchZones(resized bool) {
+	lost := p.zoneIsLost()
+	if lost || p.evacuating() {
+		p.outage.lastedTo = p.now
+	}
+	if lost && resized {
+		// Means that span the loss would make some machines seem faster than they are, and
+		// routing would swamp those. The next report of each still covers some time before it.
+		p.outage.resizedAt, p.disturbedAt = p.now, p.now.Add(profile.Period)
+	}
+}
+
+// within reports whether something has happened, and under d ago.
+func (p *Planner) within(d time.Duration, at clock.Time) bool { return at != 0 && p.now.Sub(at) < d }
+
+// evacuating reports whether work is withheld from some members.
+func (p *Planner) evacuating() bool {
+	return slices.ContainsFunc(p.members, func(m *machine) bool { return m.resting })
+}
+
 // exposedByMove reports whether a module that the layout puts in several zones now serves in only one.
 func (p *Planner) exposedByMove() bool {
 	inSeveral := func(modules func(*machine) layout.Set) (several layout.Set) {
@@ -111,8 +125,12 @@ func (p *Planner) exposedByMove() bool {
 	return !wanted.Minus(inSeveral((*machine).Routed)).Empty()
 }
 
-// outOfRoom reports whether a zone is lost, and the others fail requests for lack of CPU. No rollout holds up a move then.
-func (p *Planner) outOfRoom() bool { return p.zoneIsLost() && p.overload() > 0 }
+// outOfRoom reports whether a zone is lost, and some kind of the others has no CPU left. No rollout holds up a move then.
+func (p *Planner) outOfRoom() bool {
+	const full = 0.96
+	total, measured := p.usageOf(everyMachine)
+	return measured && p.zoneIsLost() && (p.overload() > 0 || p.busiest(p.wanted())*total.Lately > full*total.Available)
+}
 
 // respread gives each zone its share of each kind again, after machines have come or gone.
 func (p *Planner) respread() {
@@ -131,99 +149,4 @@ func (p *Planner) respread() {
 		p.note("spreading the groups evenly over the zones")
 		p.adopt(wants, regroup, p.affordableShare())
 	}
-}
-
-// zoneLoss returns nil unless the program is placed, the fleet has lately had several zones, and its load is known.
-func (p *Planner) zoneLoss() *ZoneLoss {
-	zones := zoneSizes(p.all)
-	delete(zones, "")
-	total, measured := p.usageOf(everyMachine)
-	if !p.placed || !measured || len(zones) < 2 || len(p.wanted()) == 0 {
-		return nil
-	}
-	now := presentLoad{model: p.model(), cores: total.Lately / 1e6, busiest: max(p.busiest(p.wanted()), 1)}
-	now.model.Use(total.Lately / total.Available)
-	_, now.requestCPU = now.model.Busyness(now.model.Balance(p.wanted(), forecastIterations), now.model.Shares(), nil)
-	now.model.Use(1) // Full machines spend calls on keeping the kinds even.
-	var losses []ZoneLoss
-	for _, zone := range slices.Sorted(maps.Keys(zones)) {
-		losses = append(losses, p.lossOf(zone, now))
-	}
-	worst := slices.MaxFunc(losses, func(a, b ZoneLoss) int { return cmp.Or(a.gravity()-b.gravity(), cmp.Compare(a.CPU, b.CPU)) })
-	worst.MachinesNeeded = p.machinesNeeded(worst, now.cores, len(zones))
-	return &worst
-}
-
-// presentLoad is what a forecast starts from.
-type presentLoad struct {
-	model *layout.Model
-	// cores is how many the fleet uses, and requestCPU what the model says that a request takes of them.
-	cores, requestCPU float64
-	// busiest is the CPU that the busiest kind reports, as a multiple of the mean.
-	busiest float64
-}
-
-func (p *Planner) lossOf(zone string, now presentLoad) ZoneLoss {
-	var left layout.Layout
-	var held layout.Set
-	var power float64
-	rules := p.rulesWithout(zone)
-	for _, m := range p.members {
-		if m.Zone != zone {
-			left, _ = left.With(m.kind(m.Want))
-			held, power = held.Or(m.Want), power+cores(m.info)
-		}
-	}
-	confined := p.rules.Everything().Minus(held)
-	loss := ZoneLoss{Zone: zone, Confined: p.rules.Names(confined)}
-	if !confined.Empty() {
-		// A forecast must not draw on the planner's random numbers. The layout of a failed repair lacks the modules that found no room.
-		left, _ = search.Repair(&rules, left, rand.New(rand.NewPCG(0, 0)))
-		for _, kind := range left {
-			held = held.Or(kind.Modules)
-		}
-		loss.Homeless = p.rules.Names(confined.Minus(held))
-	}
-	if power > 0 {
-		loss.CPU = now.cores / power
-	}
-	// What is left may be uneven, and need more remote calls. The loss of a small zone leaves the kinds about as even as they were.
-	lost := len(p.members) - rules.Machines()
-	if len(loss.Homeless) == 0 && p.profile.Informed() && now.requestCPU > 0 && 2*mostZones*lost >= len(p.members) {
-		ratios, requestCPU := now.model.Busyness(now.model.Balance(left, forecastIterations), now.model.Shares(), nil)
-		loss.CPU *= max(slices.Max(ratios), 1) * max(requestCPU/now.requestCPU, 1)
-	} else {
-		loss.CPU *= now.busiest
-	}
-	loss.Survives = loss.CPU <= survivableCPU && len(loss.Homeless) == 0
-	return loss
-}
-
-// rulesWithout returns the rules for the members outside a zone.
-func (p *Planner) rulesWithout(zone string) layout.Rules {
-	rules := p.rules
-	rules.Classes = slices.Clone(rules.Classes)
-	for _, m := range p.members {
-		class := &rules.Classes[m.Class]
-		if m.Zone == zone {
-			class.Machines--
-		}
-		if class.Machines == 0 {
-			class.Allowed = layout.Set{}
-		}
-	}
-	return rules
-}
-
-// machinesNeeded returns the size of the smallest even fleet whose other zones have the CPU and the memory for the program.
-func (p *Planner) machinesNeeded(worst ZoneLoss, used float64, zones int) int {
-	members := float64(len(p.members))
-	var power float64
-	for _, m := range p.members {
-		power += cores(m.info)
-	}
-	left := members - float64(zoneSizes(p.members)[worst.Zone])
-	forCPU := max(worst.CPU*left, used/power*members) / survivableCPU
-	forMemory := float64(p.rules.Memory(p.rules.Everything())) / float64(p.rules.Capacity()) * members
-	return zones * int(math.Ceil(max(forCPU, forMemory, 1)/float64(zones-1)))
 }

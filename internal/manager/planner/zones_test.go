@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/manager/planner/simulate"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 // inZones divides a cluster's machines, in order, into zones of the given sizes.
@@ -123,7 +122,17 @@ func TestALabelThatOnlyOneZoneHasIsNamed(t *testing.T) {
 
 func TestSurvivorsThatAreOutOfRoomRegroupAtOnceEvenInARollout(t *testing.T) {
 	t.Parallel()
-	c := serve(t, newCluster(larkspur(t), 24, 1), 90*time.Second)
+	wantPromptRegrouping(t, 1)
+}
+
+// With this seed the lost zone has every replica of a module, so a repair has begun before requests are seen to fail.
+func TestSurvivorsThatAreOutOfRoomDoNotWaitForARepair(t *testing.T) {
+	t.Parallel()
+	wantPromptRegrouping(t, 5)
+}
+
+func wantPromptRegrouping(t *testing.T, seed uint64) {
+	c := serve(t, newCluster(larkspur(t), 24, seed), 90*time.Second)
 	c.Controls.Rollout, c.MayLose = true, true
 	c.Rate *= 1.5
 	inZones(c, 12, 12)
@@ -140,11 +149,9 @@ func TestSurvivorsThatAreOutOfRoomRegroupAtOnceEvenInARollout(t *testing.T) {
 		t.Errorf("without %d machines, the starts went from %+v to %+v, and the fleet has %+v", len(doomed), before, after, c.Last)
 	}
 	c.Run(10 * time.Second)
-	var late error
 	if c.Last.Failed > 0 {
-		late = fmt.Errorf("after 15 s, %.2f of the requests fail", c.Last.Failed)
+		t.Errorf("after 15 s, %.2f of the requests fail", c.Last.Failed)
 	}
-	knownbug.Expect(t, "survivors-regroup-slowly", late)
 	c.Run(10 * time.Second)
 	if c.Last.Failed > 0 {
 		t.Errorf("after 25 s, %.2f of the requests fail: %q", c.Last.Failed, c.Planner.TakeNotes())

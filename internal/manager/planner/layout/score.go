@@ -43,11 +43,11 @@ const (
 	// kindCost is for each kind: all callers connect to a few of its processes, and the
 	// more links there are, the fewer messages share a packet.
 	kindCost = 0.015
-	// strayCost is for a whole fleet of machines that are left over when their kinds are divided among the zones. Calls to
-	// such a machine cross zones, and its zone's loss takes more than a fair part of its kind.
-	strayCost = 8
+	// strayCost is for a whole fleet of machines that are left over when their kinds are divided among the zones, and crossingCost
+	// for each call to one. That call crosses zones, and a zone's loss would turn it on the few machines that are left of the kind.
+	strayCost, crossingCost = 4, 12
 	// sparseCost is for each module with too few replicas for every zone to have one.
-	sparseCost = 0.3
+	sparseCost = 0.5
 )
 
 // Overhead returns what the layout last given to Cost adds in risk and in
@@ -80,17 +80,23 @@ func (m *Model) Overhead() float64 {
 			total += ownerCost * float64(kind.Count)
 		}
 	}
-	return total + strayCost*m.strays()/m.machines
+	return total
 }
 
-// strays returns how many machines are beyond their zones' shares of their kinds.
-func (m *Model) strays() (machines float64) {
-	zones := m.Rules.Zones
-	for k := 0; zones > 1 && k < len(m.layout); k++ {
-		over := m.layout[k].Count % zones
-		machines += float64(over*(zones-over)) / float64(zones)
+// strays returns the cost of the machines that are beyond their zones' shares of their kinds, after Spread.
+func (m *Model) strays() (total float64) {
+	zones, kinds := m.Rules.Zones, len(m.layout)
+	for k := 0; zones > 1 && k < kinds; k++ {
+		count := m.layout[k].Count
+		over := count % zones
+		var calls float64
+		for i := 0; over > 0 && i < len(m.nodes); i++ {
+			calls += m.share[m.nodes[i].route] * m.Flows.Arrivals[i*kinds+k]
+		}
+		strays := float64(over*(zones-over)) / float64(zones)
+		total += strays * (strayCost/m.machines + crossingCost*calls/float64(count))
 	}
-	return machines
+	return total
 }
 
 // Imbalance returns the cost of busy kinds, after Spread. The busiest machine
@@ -125,7 +131,7 @@ func (m *Model) overMixes(loss func(ratios []float64) float64) float64 {
 	if weights == 0 {
 		return 0
 	}
-	return total/weights + m.surges(m.ratios)
+	return total/weights + m.surges(m.ratios) + m.strays()
 }
 
 // surges returns the cost of the kinds that a burst on any one route would swamp.

@@ -97,7 +97,8 @@ func Advance(rules *layout.Rules, machines []*Machine, pace Pace, now clock.Time
 			m.toldAt = now
 		}
 		v.finish(m)
-		if m.begun = m.begun || !v.Staggered; m.begun {
+		m.begun = m.begun || !v.Staggered || m.Held.Empty()
+		if m.begun {
 			v.start(m)
 		}
 		if v.awaited(m) {
@@ -223,7 +224,7 @@ func (v *mover) floor(module int) int {
 }
 
 // withdrawAll takes unwanted modules out of routing, on as many machines as the
-// budget allows. A machine first starts all that it has room for.
+// budget allows. In a staggered move, a machine first starts all that it has room for.
 func (v *mover) withdrawAll(floor func(module int) int) {
 	budget := max(1, int(v.Share*float64(len(v.machines))))
 	for _, m := range v.machines {
@@ -239,7 +240,8 @@ func (v *mover) withdrawAll(floor func(module int) int) {
 	for _, m := range order {
 		surplus := m.Held.Minus(m.goal()).Minus(m.leaving)
 		short := !m.Want.Minus(m.Held).Empty()
-		if surplus.Empty() || !m.begun || v.Live && (m.Changing() && !m.Draining || short && budget <= 0) {
+		hurried := m.Draining || short && !v.Staggered && m.leaving.Empty()
+		if surplus.Empty() || !m.begun || v.Live && (m.Changing() && !hurried || short && budget <= 0) {
 			continue
 		}
 		var out layout.Set

@@ -86,7 +86,7 @@ func (c *Cluster) newFabric() *fabric {
 	f.visits, f.done, f.steps = map[int][]float64{}, map[int]float64{}, map[int]int{}
 	f.edges, f.costs = make([][]edge, len(shapes)), make([][]cost, len(shapes))
 	for _, m := range c.Machines {
-		if m.Down {
+		if m.Down || m.Withheld {
 			continue
 		}
 		home := 0
