@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -21,6 +22,7 @@ var (
 	taskRate     = flag.Int("tasks.rate", 5000, "how many more are sent, and fall due, each second")
 	taskSeconds  = flag.Int("tasks.seconds", 120, "for how long")
 	taskDelay    = flag.Duration("tasks.delay", 30*time.Second, "how long after its sending each is due")
+	taskProfiles = flag.String("tasks.profiles", "", "a `directory` for the store servers' profiles of the last 10 s")
 )
 
 // BenchmarkTasks measures how late tasks start, on one machine and one shard of three replicas.
@@ -44,8 +46,18 @@ func BenchmarkTasks(b *testing.B) {
 	b.ReportMetric(float64(*waitingTasks)/time.Since(began).Seconds(), "sent/s")
 
 	count, before := *taskRate**taskSeconds, c.CPUByMember()
+	var profiles sync.WaitGroup
+	for _, m := range c.Shards[0] {
+		profiles.Go(func() {
+			if *taskProfiles != "" {
+				time.Sleep(time.Duration(*taskSeconds-10) * time.Second)
+				must.Get(c.Run(b.Context(), "profile", "store", m.Address, "-o", filepath.Join(*taskProfiles, m.Name+".pprof")))
+			}
+		})
+	}
 	post("/timers/%d/%v/%v", count, *taskDelay, time.Second/time.Duration(*taskRate))
 	time.Sleep(*taskDelay)
+	profiles.Wait()
 	var started, median, p99, most float64
 	for int(started) < count {
 		time.Sleep(time.Second)
