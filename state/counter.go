@@ -44,3 +44,24 @@ func (c *Counter) Give(ctx context.Context, key string, amount int64) error {
 func (c *Counter) Bounds(ctx context.Context, key string) (least, most int64, err error) {
 	return c.counter.Bounds(ctx, key)
 }
+
+// Delete sets a quantity to 0, and frees its place in the store. It waits until no transaction
+// is taking from it or giving to it. A transaction cannot call it.
+func (c *Counter) Delete(ctx context.Context, key string) error { return c.counter.Delete(ctx, key) }
+
+// A Quantity is a key of a counter, and its Bounds.
+type Quantity struct {
+	Key         string
+	Least, Most int64
+}
+
+// Scan lists the keys whose quantity may be above 0. Its pages and cursors are like those of Table.Scan.
+func (c *Counter) Scan(ctx context.Context, cursor string, limit int) (page []Quantity, next string, err error) {
+	next, err = c.counter.Scan(ctx, cursor, limit, func(key string, least, most int64) {
+		page = append(page, Quantity{key, least, most})
+	})
+	if err != nil {
+		return nil, "", err
+	}
+	return page, next, nil
+}

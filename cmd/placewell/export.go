@@ -16,16 +16,34 @@ import (
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
-// exportedRecord is one line of an export. A key that is not UTF-8 is in KeyBase64.
-type exportedRecord struct {
+// exportedKey begins each line of an export. A key that is not UTF-8 is in KeyBase64.
+type exportedKey struct {
 	Key       *string `json:"key,omitempty"`
 	KeyBase64 []byte  `json:"key_base64,omitempty"`
-	Schema    any     `json:"schema"`
-	Value     any     `json:"value"`
+}
+
+func exportKey(key string) exportedKey {
+	if utf8.ValidString(key) {
+		return exportedKey{Key: &key}
+	}
+	return exportedKey{KeyBase64: []byte(key)}
+}
+
+type exportedRecord struct {
+	exportedKey
+	Schema any `json:"schema"`
+	Value  any `json:"value"`
+}
+
+type exportedQuantity struct {
+	exportedKey
+	Least int64 `json:"least"`
+	Most  int64 `json:"most"`
 }
 
 func exportCommand() *cobra.Command {
-	return operate(&cobra.Command{
+	var counter bool
+	cmd := operate(&cobra.Command{
 		Use:   "export TABLE",
 		Short: "Print every record of a table, as one line of JSON each",
 		Long: `Print every record of a table as {"key": ..., "schema": ..., "value": ...}, one on each
@@ -45,8 +63,33 @@ the export. For the whole store at one instant, use "placewell backup store".`,
 			return err
 		}
 		defer store.Close()
+		if counter {
+			return exportCounter(ctx, store, table.Name, o.out)
+		}
 		return export(ctx, store, table, o.out)
 	})
+	cmd.Flags().BoolVar(&counter, "counter", false, `print the counter of that name instead, as {"key": ..., "least": ..., "most": ...}`)
+	return cmd
+}
+
+func exportCounter(ctx context.Context, store kv.Store, name string, out io.Writer) error {
+	exists := false
+	err := store.Scan(ctx, kv.CounterPrefix+name, func(key string, record kv.Record) error {
+		exists = true
+		least, most := kv.Bounds(record)
+		line, err := jsonLine(exportedQuantity{exportKey(key), least, most})
+		if err == nil && most > 0 {
+			_, err = io.WriteString(out, line)
+		}
+		return err
+	})
+	switch {
+	case err != nil:
+		return fmt.Errorf("the export is incomplete: %w", err)
+	case !exists:
+		return fmt.Errorf("counter %q has no keys, or there is no such counter", name)
+	}
+	return nil
 }
 
 // export goes on past a record that cannot be read, and then fails.
@@ -80,14 +123,14 @@ func exportLine(table schema.Summary, key string, stored []byte) (string, error)
 	if err != nil {
 		return "", err
 	}
-	record := exportedRecord{Key: &key, Schema: forms[0].Schema, Value: forms[0].Value}
-	if !utf8.ValidString(key) {
-		record.Key, record.KeyBase64 = nil, []byte(key)
-	}
+	return jsonLine(exportedRecord{exportKey(key), forms[0].Schema, forms[0].Value})
+}
+
+func jsonLine(value any) (string, error) {
 	var line strings.Builder
 	encoder := json.NewEncoder(&line)
 	encoder.SetEscapeHTML(false)
-	err = encoder.Encode(record)
+	err := encoder.Encode(value)
 	return line.String(), err
 }
 

@@ -41,3 +41,17 @@ func TestAnExportLosesNothingAndSaysWhatItLacks(t *testing.T) {
 		t.Errorf("got %.80q, want %.80q", got, want)
 	}
 }
+
+func TestACounterIsExportedWithoutItsDeletedKeys(t *testing.T) {
+	t.Parallel()
+	ctx, store := t.Context(), memory.New()
+	kept, deleted := kv.Key{Space: kv.CounterPrefix + "space", Name: "oslo"}, kv.Key{Space: kv.CounterPrefix + "space", Name: "lagos"}
+	must.Pass(t, kv.Txn{}.Give(ctx, store, kv.Writer{}, kept, 7))
+	must.Pass(t, kv.Txn{}.Give(ctx, store, kv.Writer{}, deleted, 1))
+	must.Pass(t, kv.DeleteCounter(ctx, store, kv.Writer{}, deleted))
+	var out strings.Builder
+	must.Pass(t, exportCounter(ctx, store, "space", &out))
+	if err := exportCounter(ctx, store, "spice", &out); err == nil || out.String() != `{"key":"oslo","least":7,"most":7}`+"\n" {
+		t.Errorf("the exports gave %q, and %v for a misspelt name", out.String(), err)
+	}
+}

@@ -134,6 +134,9 @@ func (c *carrier) checkBooks() {
 	if len(got) > 0 || c.want["most/scarce"] != 0 {
 		c.t.Errorf("the scarce sailing has %d left, and no answer accounts for %v", c.want["most/scarce"], got)
 	}
+	if out := c.ok("export", "space", "--counter"); !strings.Contains(out, fmt.Sprintf(`{"key":"oslo","least":%d,`, c.want["least/oslo"])) {
+		c.t.Errorf("the counter's export is %s", out)
+	}
 	for id, runs := range c.runs() {
 		if runs > 1 {
 			c.t.Errorf("%s ran %d times", id, runs)

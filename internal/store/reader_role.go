@@ -8,7 +8,7 @@ import (
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
-var errReader = errors.New("a reader can only list the records of a table")
+var errReader = errors.New("a reader can only list the records of a table or a counter")
 
 // tablesOnly serves a pki.Reader, who may find a shard's leader and list the program's own spaces.
 func tablesOnly(records *rpc.Mux) rpc.Handler {
@@ -17,7 +17,7 @@ func tablesOnly(records *rpc.Mux) rpc.Handler {
 		case uint16(kv.OpAwait), uint16(kv.OpDescribe):
 		case kv.OpList:
 			var listing kv.Listing
-			if listing.Parse(request) != nil || !kv.IsTable(listing.From.Space) {
+			if listing.Parse(request) != nil || !kv.IsTable(listing.From.Space) && !listing.From.IsCounter() {
 				return nil, errReader
 			}
 		default:

@@ -101,6 +101,39 @@ func (c *Counter) Bounds(ctx context.Context, key string) (least, most int64, _ 
 	return least, most, c.describe(key, err)
 }
 
+// Delete sets a quantity to 0, and frees its place in the store.
+func (c *Counter) Delete(ctx context.Context, key string) error {
+	s, err := c.enter(ctx, key, 0, true)
+	defer s.end()
+	switch {
+	case err != nil:
+	case s.txn != nil:
+		err = errors.New("a transaction cannot delete a key, since others may give to it meanwhile; use Take, or state.Outside")
+	default:
+		err = kv.DeleteCounter(ctx, s.config.Store, s.writer(), c.key(key))
+	}
+	return outcome.Note(ctx, c.describe(key, err))
+}
+
+// Scan is that of a table, for the keys whose quantity may be above 0.
+func (c *Counter) Scan(ctx context.Context, cursor string, limit int, add func(key string, least, most int64)) (next string, err error) {
+	s, err := c.enter(ctx, "", 0, false)
+	defer s.end()
+	if err == nil {
+		next, err = s.scan(ctx, c.space, cursor, limit, func(key string, record kv.Record) (bool, error) {
+			least, most := kv.Bounds(record)
+			if most > 0 {
+				add(key, least, most)
+			}
+			return most > 0, nil
+		})
+	}
+	if err != nil {
+		return "", fmt.Errorf("scanning counter %q: %w", c.name, err)
+	}
+	return next, nil
+}
+
 func (c *Counter) enter(ctx context.Context, key string, amount int64, write bool) (operation, error) {
 	switch {
 	case c.err != nil:

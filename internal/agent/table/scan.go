@@ -29,40 +29,52 @@ var errPageFull = errors.New("the page is full")
 func Scan[T any](ctx context.Context, d *Declaration, cursor string, limit int, add func(key string, value T)) (next string, err error) {
 	s, err := enter(ctx, d, "", false)
 	defer s.end()
+	if err == nil {
+		next, err = s.scan(ctx, d.schema.Name, cursor, limit, func(key string, record kv.Record) (bool, error) {
+			value, err := decode[T](d, record.Value, s.use(d))
+			if err != nil {
+				return false, fmt.Errorf("key %.80q: %w", key, err)
+			}
+			add(key, value)
+			return true, nil
+		})
+	}
+	if err != nil {
+		return "", outcome.Note(ctx, fmt.Errorf("scanning table %q: %w", d.schema.Name, err))
+	}
+	return next, nil
+}
+
+// scan reads a page of a space. Only the records that add takes count.
+func (o *operation) scan(ctx context.Context, space, cursor string, limit int, add func(string, kv.Record) (bool, error)) (next string, err error) {
 	var last string
 	count, size := 0, 0
 	visit := func(key string, record kv.Record) error {
 		if count == limit || size >= scanBytes {
 			return errPageFull
 		}
-		value, err := decode[T](d, record.Value, s.use(d))
-		if err != nil {
-			return fmt.Errorf("key %.80q: %w", key, err)
+		added, err := add(key, record)
+		if added {
+			last, count, size = key, count+1, size+len(key)+len(record.Value)
 		}
-		add(key, value)
-		last, count, size = key, count+1, size+len(key)+len(record.Value)
-		return nil
+		return err
 	}
 	switch after, valid := parseCursor(cursorMark, cursor); {
-	case err != nil:
-	case s.txn != nil:
+	case o.txn != nil:
 		err = errors.New("a transaction cannot scan, since a scan is no snapshot; use state.Outside")
 	case limit < 1:
 		err = fmt.Errorf("the limit is %d, and must be at least 1", limit)
 	case cursor == "":
-		err = s.config.Store.Scan(ctx, d.schema.Name, visit)
+		err = o.config.Store.Scan(ctx, space, visit)
 	case valid:
-		err = s.config.Store.ScanAfter(ctx, d.key(after), visit)
+		err = o.config.Store.ScanAfter(ctx, kv.Key{Space: space, Name: after}, visit)
 	default:
 		err = ErrBadCursor
 	}
-	switch {
-	case err == nil:
-		return "", nil
-	case errors.Is(err, errPageFull):
+	if errors.Is(err, errPageFull) {
 		return cursorMark + base64.RawURLEncoding.EncodeToString([]byte(last)), nil
 	}
-	return "", outcome.Note(ctx, fmt.Errorf("scanning table %q: %w", d.schema.Name, err))
+	return "", err
 }
 
 func parseCursor(mark, cursor string) (after string, valid bool) {

@@ -48,3 +48,18 @@ func (t Txn) Count(ctx context.Context, s Store, key Key) (least, most int64, _ 
 	in := field.Read(answer.Value)
 	return int64(in.Uint()), int64(in.Uint()), err
 }
+
+// DeleteCounter sets a counter to 0 and frees its row, outside any transaction. It waits until the counter has no holds.
+func DeleteCounter(ctx context.Context, s Store, by Writer, key Key) error {
+	w := by.write(key)
+	w.Delete = true
+	_, err := s.Step(ctx, w, Step{Kind: StepTake})
+	return err
+}
+
+// Bounds is Count for a counter's record, as a scan gives it.
+func Bounds(counter Record) (least, most int64) {
+	in := field.Read(counter.Value)
+	quantity, taken, given := int64(in.Uint()), int64(in.Uint()), int64(in.Uint())
+	return max(quantity-taken, 0), quantity + given
+}

@@ -1,12 +1,18 @@
 package shard
 
 import (
+	"time"
+
 	"github.com/placewell/placewell/internal/base/field"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
+// deletedCounterLife is how long the row of a deleted counter stays. Its everGiven
+// must not fall while a transaction that has found it short can still commit.
+const deletedCounterLife = 10 * time.Minute
+
 // A counter is the value of a record in a space of counters. It keeps the sums of its holds, so a
-// take costs the same however many are open. Its row is never deleted, since everGiven must not fall.
+// take costs the same however many are open.
 type counter struct {
 	// quantity leaves out the holds.
 	quantity int64
@@ -26,10 +32,26 @@ func (v *View) counter(key string) (c counter) {
 	return c
 }
 
+// record encodes c. kv.Bounds reads it too.
+func (c counter) record() kv.Record {
+	return kv.Record{Revision: 1, Value: field.AppendUints(make([]byte, 0, 40), uint64(c.quantity), uint64(c.taken), uint64(c.given), c.everGiven)}
+}
+
 func (b *Batch) saveCounter(key string, c counter) {
-	value := field.AppendUints(make([]byte, 0, 40), uint64(c.quantity), uint64(c.taken), uint64(c.given), c.everGiven)
-	row := stored{revision: 1, value: value}
-	b.set(key, row.encode())
+	b.putWith(key, b.stored(key), c.record(), kv.Expiry{}, parts{})
+}
+
+// deleteCounter answers a kv.StepTake that deletes, once the counter has no holds.
+func (b *Batch) deleteCounter(k kv.Key) kv.Answer {
+	if b.hasLocks(k) {
+		return kv.Answer{Status: kv.Blocked}
+	}
+	key := recordKey(k)
+	if old := b.stored(key); old.revision != 0 {
+		emptied := counter{everGiven: b.counter(key).everGiven}
+		b.put(key, old, emptied.record(), kv.Expiry{DeleteAfter: deletedCounterLife})
+	}
+	return kv.Answer{}
 }
 
 // bounds returns the least and the most that c can become, if the hold own is applied.
@@ -67,6 +89,9 @@ func (b *Batch) takeOrGive(k kv.Key, step *kv.Step) kv.Answer {
 	case amount <= most:
 		return kv.Answer{Status: kv.Blocked}
 	default:
+		if row := b.stored(key); row.expires() {
+			b.deleteCounter(k) // The row then outlasts the mark.
+		}
 		mark := c.givenByOthers(own) + uint64(amount-most-1)
 		return kv.Answer{Status: kv.Lost, Record: kv.Record{Value: field.AppendUints(nil, mark)}}
 	}

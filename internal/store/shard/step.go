@@ -91,6 +91,9 @@ func (b *Batch) step(r *kv.Request, s *session) (answer kv.Answer) {
 	case kv.StepLock, kv.StepSwap:
 		return b.intend(r)
 	case kv.StepTake, kv.StepGive:
+		if r.Delete {
+			return b.deleteCounter(r.Key)
+		}
 		return b.takeOrGive(r.Key, step)
 	case kv.StepCommit, kv.StepDiscard:
 		return b.commit(step, s)
