@@ -173,5 +173,10 @@ func TestTheSpeedOfAnIndex(t *testing.T) {
 		time.Sleep(time.Second)
 	}
 	t.Log("pruned after", time.Since(began))
-	measure("indexed", "page", "insert", "update", "page")
+	measure("indexed", "page", "insert", "update")
+	var writers sync.WaitGroup
+	writers.Go(func() { r.seedOrders(min(*indexRecords, 400_000)) })
+	time.Sleep(3 * time.Second) // The writes that the engine has not flushed add up.
+	measure("beside writes,", "page")
+	writers.Wait()
 }

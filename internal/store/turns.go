@@ -9,11 +9,15 @@ import (
 )
 
 const (
-	// turnLength is how long a key is kept for a writer that has lost.
-	turnLength = 25 * time.Millisecond
+	// turnLength is how long a key is kept for a writer that has lost, and has little work to do. No turn outlasts longestTurn.
+	turnLength  = 25 * time.Millisecond
+	longestTurn = time.Second
 	// turnTail is how long it is kept after the writer is back, if more of its writes lost.
 	turnTail = 4 * time.Millisecond
 )
+
+// turnFor allows for twice the work that the writer expects, since more of its updates arrive meanwhile.
+func turnFor(w *kv.Write) time.Duration { return min(turnLength+max(2*w.Work, 0), longestTurn) }
 
 // keyTurns makes the writers of a contended key go round in order. Left alone, the
 // last winner keeps winning: it knows the new revision first.
@@ -112,7 +116,7 @@ func (t *keyTurns) ended(j *job) {
 			l.turn.owed++
 		default:
 			held := &turn{client: client, learned: j.answer.Revision, owed: 1}
-			held.lapse = time.AfterFunc(turnLength, func() { t.lapse(key, held) })
+			held.lapse = time.AfterFunc(turnFor(&j.request.Write), func() { t.lapse(key, held) })
 			l.turn = held
 		}
 		return nil

@@ -10,7 +10,6 @@ import (
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 // contended is one key behind turns, whose batches take a millisecond.
@@ -45,7 +44,11 @@ func newContended() *contended {
 }
 
 func (c *contended) swap(client, revision uint64) kv.Answer {
-	j := &job{request: kv.Request{Ticket: kv.Ticket{Client: client}, Write: kv.Write{If: revision}}, done: make(chan struct{}, 1)}
+	return c.write(client, kv.Write{If: revision})
+}
+
+func (c *contended) write(client uint64, w kv.Write) kv.Answer {
+	j := &job{request: kv.Request{Ticket: kv.Ticket{Client: client}, Write: w}, done: make(chan struct{}, 1)}
 	c.add(j)
 	<-j.done
 	return j.answer
@@ -206,7 +209,7 @@ func TestAJobHasItsOwnTurnBesideItsProcess(t *testing.T) {
 	})
 }
 
-// A process runs the functions of all its waiting updates before it writes again, so two of 20 ms outlast a turn.
+// A process runs the functions of all its waiting updates before it writes again, so two of 20 ms outlast the shortest turn.
 func TestWritersWithSlowUpdatesTakeTurns(t *testing.T) {
 	starved := func(work time.Duration) (wrong error) {
 		synctest.Test(t, func(t *testing.T) {
@@ -217,13 +220,14 @@ func TestWritersWithSlowUpdatesTakeTurns(t *testing.T) {
 				clients.Go(func() {
 					for answer := (kv.Answer{}); time.Now().Before(end); {
 						time.Sleep(work)
-						if answer = c.swap(uint64(id), answer.Revision); answer.Status == kv.OK {
+						if answer = c.write(uint64(id), kv.Write{If: answer.Revision, Work: work}); answer.Status == kv.OK {
 							wins[id]++
 						}
 					}
 				})
 			}
 			clients.Wait()
+			time.Sleep(2 * work)
 			if c.stop(t); slices.Min(wins) < slices.Max(wins)/4 {
 				wrong = fmt.Errorf("with %v of work, the clients won %v times", work, wins)
 			}
@@ -231,5 +235,6 @@ func TestWritersWithSlowUpdatesTakeTurns(t *testing.T) {
 		return wrong
 	}
 	must.Pass(t, starved(20*time.Millisecond))
-	knownbug.Expect(t, "slow-update-starves", starved(40*time.Millisecond))
+	must.Pass(t, starved(40*time.Millisecond))
+	must.Pass(t, starved(300*time.Millisecond))
 }

@@ -293,6 +293,10 @@ func (s subject) testShort(t *testing.T) {
 		if err := x.commit(); !errors.Is(err, want) {
 			t.Fatalf("after a give of %d, the commit gave %v, want %v", given, err, want)
 		}
+		must.Pass(t, kv.DeleteCounter(t.Context(), s, kv.Writer{}, keys[given]))
+		if plain.take(keys[given], 1) {
+			t.Fatal("something was taken of a deleted counter")
+		}
 	}
 }
 

@@ -61,7 +61,7 @@ func (w *lockWaits) answer(j *job, b *shard.Batch) {
 		delete(w.reserved, r.Key)
 		wakesOthers = true
 	case r.Queue && !reserved && wakesOthers && j.answer.Status == kv.Lost:
-		w.reserve(r.Key)
+		w.reserve(&r.Write)
 	}
 	if wakesOthers {
 		b.Transacted, b.Freed = true, append(b.Freed, r.Key)
@@ -70,10 +70,10 @@ func (w *lockWaits) answer(j *job, b *shard.Batch) {
 
 // reserve keeps a key for an update that has waited for a transaction, and lost to its write. Otherwise
 // the next transaction would lock the key before the update is back, and that would lose for ever.
-func (w *lockWaits) reserve(key kv.Key) {
+func (w *lockWaits) reserve(update *kv.Write) {
 	now := time.Now()
 	maps.DeleteFunc(w.reserved, func(_ kv.Key, until time.Time) bool { return until.Before(now) })
-	w.reserved[key] = now.Add(turnLength)
+	w.reserved[update.Key] = now.Add(turnFor(update))
 }
 
 func (w *lockWaits) isReserved(key kv.Key) bool {

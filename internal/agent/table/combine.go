@@ -29,6 +29,8 @@ var errBusyKey = outcome.Refused("%d updates are already waiting for this key", 
 
 type writer struct {
 	*pipeline
+	// work is the kv.Write.Work of its latest write.
+	work  time.Duration
 	batch []*update
 	// found is the value of the last record that the store gave this writer.
 	found []byte
@@ -128,7 +130,7 @@ func (w *writer) write(ctx context.Context, base kv.Record, value []byte) {
 		base = kv.InFlight(base.Value)
 	}
 	record, won, err := w.session.swap(ctx, w.author, kv.Write{
-		Key: w.key, If: base.Revision, Value: value, Delete: value == nil, Queue: true, Guess: true,
+		Key: w.key, If: base.Revision, Value: value, Delete: value == nil, Queue: true, Guess: true, Work: w.work,
 	})
 	switch {
 	case won:

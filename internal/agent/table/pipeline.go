@@ -106,8 +106,17 @@ func (p *pipeline) start() *writer {
 
 // largestBatch is at least 2, so a new writer has a batch of one only if nobody else waits.
 func (p *pipeline) largestBatch() int {
-	mean := time.Duration(p.edited.Load() / max(p.runs.Load(), 1))
-	return min(2+int(batchTime/max(mean, 1)), maxWaiting)
+	return min(2+int(batchTime/max(p.meanEdit(), 1)), maxWaiting)
+}
+
+func (p *pipeline) meanEdit() time.Duration {
+	return time.Duration(p.edited.Load() / max(p.runs.Load(), 1))
+}
+
+// workAhead returns how long the edits will run if the write of w loses, in whole milliseconds. The caller holds session.mu.
+func (w *writer) workAhead() time.Duration {
+	edits := min(len(w.batch)+len(w.waiting), w.largestBatch())
+	return (time.Duration(edits) * w.meanEdit()).Truncate(time.Millisecond)
 }
 
 func (w *writer) takeWaiting() {
@@ -159,6 +168,7 @@ func (w *writer) extend(from, to []byte) *writer {
 	defer w.session.mu.Unlock()
 	w.from, w.to, w.followable = from, to, len(to) <= maxPipelined
 	w.inTurn = w.lost && len(w.chain) == 0
+	w.work = w.workAhead()
 	w.chain = append(w.chain, w)
 	return w.start()
 }

@@ -59,6 +59,8 @@ type Write struct {
 	// Holder, if set, is a random number that names the run of a job to which the write belongs. It needs a Permit.
 	Holder uint64
 	Expiry Expiry
+	// Work is about how long a writer with Queue will compute before it is back. Its turn is the longer for that.
+	Work time.Duration
 	// Queue says that the writer will write again at once if it loses. Such
 	// writers of one key take turns: the shard keeps the others waiting until the
 	// loser is back, or for a few milliseconds if it does not come. Turns give

@@ -187,7 +187,11 @@ func (r *Request) Append(buf []byte) []byte {
 	if r.Holder != 0 || r.Issued != 0 || r.Instant != 0 {
 		buf = field.AppendUints(buf, r.Holder, r.Issued)
 	}
-	return r.Instant.appendIfSet(buf)
+	buf = r.Instant.appendIfSet(buf)
+	if r.Instant != 0 && r.Work > 0 { // No server of release.Previous is sent an instant.
+		buf = field.AppendUints(buf, uint64(r.Work))
+	}
+	return buf
 }
 
 // Parse reverses Append, and checks the limits. The Value refers to b.
@@ -199,7 +203,7 @@ func (r *Request) Parse(b []byte) (err error) {
 	var hasStep bool
 	in.Flags(&r.Always, &r.Delete, &r.Queue, &r.Guess, &r.Waits, &hasStep)
 	r.If, r.Version, r.Expiry, r.Value = in.Uint(), in.Uint(), readExpiry(&in), in.Bytes()
-	r.Holder, r.Issued, r.Step = 0, 0, nil
+	r.Holder, r.Issued, r.Work, r.Step = 0, 0, 0, nil
 	if hasStep {
 		r.Step, err = readStep(&in)
 	}
@@ -207,6 +211,9 @@ func (r *Request) Parse(b []byte) (err error) {
 		r.Holder, r.Issued = in.Uint(), in.Uint()
 	}
 	r.Instant = readInstant(&in, in.More())
+	if in.More() {
+		r.Work = time.Duration(in.Uint())
+	}
 	return cmp.Or(err, in.End(), r.Validate())
 }
 
