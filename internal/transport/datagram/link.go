@@ -47,8 +47,8 @@ type Config struct {
 	SendSecret, ReceiveSecret []byte
 	// Size returns that of the largest datagram that the path now carries whole. It is called before each probe.
 	Size func() int
-	// Write sends a datagram, or drops it. It must not keep the bytes.
-	Write func(datagram []byte)
+	// Write sends datagrams, or drops them. They lie end to end, and all but the last have that size. It must not keep the bytes.
+	Write func(datagrams []byte, size int)
 	// Deliver is given the lane's bytes in order. It must not keep them.
 	Deliver func(data []byte) error
 }

@@ -41,9 +41,15 @@ func newPair(t rapid.TB, size int) (a, b *end) {
 	a, b = &end{t: t, now: now, size: size}, &end{t: t, now: now, size: size}
 	a.peer, b.peer = b, a
 	for i, e := range []*end{a, b} {
-		e.Link = NewLink(Config{SendSecret: secrets[i], ReceiveSecret: secrets[1-i], Size: func() int { return e.size }, Write: e.write, Deliver: e.deliver})
+		e.Link = NewLink(Config{SendSecret: secrets[i], ReceiveSecret: secrets[1-i], Size: func() int { return e.size }, Write: e.writeAll, Deliver: e.deliver})
 	}
 	return a, b
+}
+
+func (e *end) writeAll(datagrams []byte, size int) {
+	for datagram := range slices.Chunk(datagrams, size) {
+		e.write(datagram)
+	}
 }
 
 func (e *end) write(datagram []byte) {

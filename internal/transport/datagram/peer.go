@@ -20,7 +20,7 @@ type Peer struct {
 	links   int // Port.mu guards it
 
 	mu      sync.Mutex
-	write   func(datagram []byte)
+	write   func(datagrams []byte, size int)
 	waiting []Waiter
 	// While sharing is above 0, datagrams gather in a bundle of up to limit bytes.
 	sharing, limit int
@@ -29,13 +29,19 @@ type Peer struct {
 }
 
 // Write is a Config.Write.
-func (p *Peer) Write(datagram []byte) {
+func (p *Peer) Write(datagrams []byte, size int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.sharing == 0 {
-		p.write(datagram)
+		p.write(datagrams, size)
 		return
 	}
+	last := (len(datagrams) - 1) / size * size // Only the last datagram leaves room for company.
+	if last > 0 {
+		p.writeBundle()
+		p.write(datagrams[:last], size)
+	}
+	datagram := datagrams[last:]
 	if len(p.bundle)+lengthSize+len(datagram) > p.limit {
 		p.writeBundle()
 	}
@@ -50,9 +56,9 @@ func (p *Peer) Write(datagram []byte) {
 func (p *Peer) writeBundle() {
 	switch {
 	case p.bundled == 1:
-		p.write(p.bundle[idSize+lengthSize:])
+		p.write(p.bundle[idSize+lengthSize:], MaxSize)
 	case p.bundled > 1:
-		p.write(p.bundle)
+		p.write(p.bundle, MaxSize)
 	}
 	p.bundle, p.bundled = p.bundle[:0], 0
 }

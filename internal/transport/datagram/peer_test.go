@@ -11,13 +11,13 @@ type waitingText struct {
 	text string
 }
 
-func (w *waitingText) Flush() { w.peer.Write([]byte(w.text)) }
+func (w *waitingText) Flush() { w.peer.Write([]byte(w.text), MaxSize) }
 
 func TestALinkTakesAlongWhatAnotherHasWaitingIfBothFit(t *testing.T) {
 	const both = idSize + 2*lengthSize + len("urgent") + len("waiting")
 	for size, want := range map[int][]string{both: {"urgent+waiting", "urgent"}, both - 1: {"urgent", "waiting", "urgent"}} {
 		var packets []string
-		peer := &Peer{write: func(packet []byte) {
+		peer := &Peer{write: func(packet []byte, _ int) {
 			parts := []string{string(packet)}
 			if le.Uint32(packet) == bundleID {
 				parts = nil
@@ -45,5 +45,21 @@ func TestABundleThatIsCutShortYieldsOnlyWholeDatagrams(t *testing.T) {
 		if want := []string{"one", "two"}[:size/5]; !slices.Equal(got, want) {
 			t.Errorf("%d bytes gave %q", size, got)
 		}
+	}
+}
+
+func TestOnlyTheLastOfSeveralDatagramsSharesAPacket(t *testing.T) {
+	const size = 20
+	var packets []string
+	peer := &Peer{write: func(datagrams []byte, size int) {
+		for packet := range slices.Chunk(datagrams, size) {
+			packets = append(packets, string(packet))
+		}
+	}}
+	full := strings.Repeat("x", size)
+	peer.Wait(&waitingText{peer, "wait"})
+	peer.Share(nil, size, func() { peer.Write([]byte(full+full+"end"), size) })
+	if want := []string{full, full, "\x00\x00\x00\x00\x03\x00end\x04\x00wait"}; !slices.Equal(packets, want) {
+		t.Errorf("the packets were %q, want %q", packets, want)
 	}
 }

@@ -3,6 +3,8 @@ package datagram
 import (
 	"slices"
 	"time"
+
+	"github.com/placewell/placewell/internal/transport/buffer"
 )
 
 const (
@@ -15,14 +17,13 @@ const (
 type sender struct {
 	peerID uint32
 	keys   keys
-	write  func([]byte)
+	write  func(datagrams []byte, size int)
 	// size is what pathSize gave for the last probe.
 	size       int
 	pathSize   func() int
 	congestion congestion
 
-	packet  uint64 // the last one's number
-	scratch []byte
+	packet uint64 // the last one's number
 	// unacknowledged holds the last of the lane's bytes, up to offset, unless they have been repaired.
 	offset         uint64
 	unacknowledged []byte
@@ -63,12 +64,15 @@ func (l *Link) Send(batch []byte, streamed uint64, now time.Duration) bool {
 	// The peer acknowledges by itself too late for a small window, so the batch that nearly fills one asks it to.
 	nearlyFull, end := 3*window/4, s.offset+uint64(len(batch))
 	ask := before < nearlyFull && nearlyFull <= after && nearlyFull < acknowledgeAfter
+	out := buffer.Get(len(batch) + overhead*(len(batch)/(s.size-overhead)+1))
 	for data := range slices.Chunk(batch, s.size-overhead) {
 		g := segment{offset: s.offset, after: streamed, data: data}
 		s.offset = g.end()
 		g.probe = ask && s.offset == end
-		l.transmit(g)
+		out.B = l.appendDatagram(out.B, g)
 	}
+	s.write(out.B, s.size)
+	out.Free()
 	return true
 }
 
@@ -130,17 +134,19 @@ func (l *Link) transmitEmpty(probe bool) {
 		g.data = padding[:s.size-overhead]
 		g.offset = -uint64(len(g.data))
 	}
-	l.transmit(g)
+	out := buffer.Get(len(g.data) + overhead)
+	l.sender.write(l.appendDatagram(out.B, g), MaxSize)
+	out.Free()
 }
 
-func (l *Link) transmit(g segment) {
+// appendDatagram appends the link's next datagram to b, which must have room for it.
+func (l *Link) appendDatagram(b []byte, g segment) []byte {
 	s := &l.sender
 	s.packet++
 	counts.all.Add(1)
 	l.tell(&g)
-	s.scratch = slices.Grow(s.scratch[:0], overhead+len(g.data))
-	nonce := le.AppendUint64(le.AppendUint32(s.scratch, s.peerID), s.packet)
-	s.write(s.keys.seal(g.append(nonce)))
+	nonce := le.AppendUint64(le.AppendUint32(b[len(b):], s.peerID), s.packet)
+	return b[:len(b)+len(s.keys.seal(g.append(nonce)))]
 }
 
 func (l *Link) tell(g *segment) {
@@ -166,7 +172,9 @@ func (l *Link) Repair(write func(repair []byte)) {
 		g := segment{offset: s.offset - uint64(len(rest)), data: rest[:min(len(rest), MaxBatch)]}
 		rest = rest[len(g.data):]
 		l.tell(&g)
-		write(g.append(s.scratch[:0]))
+		out := buffer.Get(segmentHeaderSize + len(g.data))
+		write(g.append(out.B))
+		out.Free()
 	}
 	s.unacknowledged = s.unacknowledged[:0]
 }

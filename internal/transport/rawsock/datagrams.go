@@ -2,6 +2,7 @@ package rawsock
 
 import (
 	"net"
+	"sync"
 	"syscall"
 )
 
@@ -12,6 +13,12 @@ const receiveBuffer = 4 << 20
 type Datagrams struct {
 	conn *net.UDPConn
 	raw  syscall.RawConn
+
+	// A write never waits, so it goes round Go's poller. It holds mu while it uses fd, which is valid until closed is set.
+	mu       sync.RWMutex
+	fd       uintptr
+	closed   bool
+	segments bool // canSegment
 }
 
 // ListenDatagrams opens a socket.
@@ -22,14 +29,23 @@ func ListenDatagrams(address *net.UDPAddr) (*Datagrams, error) {
 	}
 	_ = conn.SetReadBuffer(receiveBuffer) // with a smaller one, a stall loses more
 	raw, err := conn.SyscallConn()
+	d := &Datagrams{conn: conn, raw: raw}
 	if err == nil {
-		err = raw.Control(forbidFragments)
+		err = raw.Control(func(fd uintptr) {
+			forbidFragments(fd)
+			d.fd, d.segments = fd, canSegment(fd)
+		})
 	}
-	return &Datagrams{conn, raw}, err
+	return d, err
 }
 
 // Port returns the socket's port.
 func (d *Datagrams) Port() uint16 { return d.conn.LocalAddr().(*net.UDPAddr).AddrPort().Port() }
 
 // Close closes the socket, and ends Receive.
-func (d *Datagrams) Close() { d.conn.Close() }
+func (d *Datagrams) Close() {
+	d.mu.Lock()
+	d.closed = true
+	d.mu.Unlock()
+	d.conn.Close()
+}

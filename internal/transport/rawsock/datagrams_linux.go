@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"net"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"unsafe"
@@ -66,25 +67,56 @@ func (d *Datagrams) Receive(size int, take func(datagram []byte)) {
 	}
 }
 
-// Writer returns a function that sends a datagram to an address. It never waits, and drops what the
-// kernel does not take. Calls of one such function must not overlap.
-func (d *Datagrams) Writer(to netip.AddrPort) func(datagram []byte) {
-	w := &datagramWriter{address: socketAddress(to, d.conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Is4())}
-	send := w.send
-	return func(datagram []byte) {
-		w.datagram = datagram
-		_ = d.raw.Control(send) // it fails only once closed
-	}
+// Writer returns a function that sends datagrams to an address. They lie end to end, and all but the last have the
+// given size. It never waits, and drops what the kernel does not take. Calls of one such function must not overlap.
+func (d *Datagrams) Writer(to netip.AddrPort) func(datagrams []byte, size int) {
+	w := &datagramWriter{socket: d}
+	w.address = append(w.room[:0], socketAddress(to, d.conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Is4())...)
+	return w.write
 }
 
-type datagramWriter struct{ address, datagram []byte }
+type datagramWriter struct {
+	socket  *Datagrams
+	address []byte // lies in room
+	room    [unix.SizeofSockaddrInet6]byte
+}
 
-func (w *datagramWriter) send(fd uintptr) {
+func (w *datagramWriter) write(datagrams []byte, size int) {
+	d := w.socket
+	d.mu.RLock()
+	defer d.mu.RUnlock()
 	if raceDetector {
 		ordering.Add(1)
 	}
-	_, _, _ = syscall.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(unsafe.Pointer(&w.datagram[0])), uintptr(len(w.datagram)), 0,
-		uintptr(unsafe.Pointer(&w.address[0])), uintptr(len(w.address)))
+	if d.closed || len(datagrams) > size && d.segments && w.writeSegments(datagrams, size) {
+		return
+	}
+	for datagram := range slices.Chunk(datagrams, size) {
+		_, _, _ = syscall.RawSyscall6(unix.SYS_SENDTO, d.fd, uintptr(unsafe.Pointer(&datagram[0])), uintptr(len(datagram)), 0,
+			uintptr(unsafe.Pointer(&w.address[0])), uintptr(len(w.address)))
+	}
+}
+
+// canSegment reports whether the kernel has UDP segmentation offload. One without it would ignore the request to use it.
+func canSegment(fd uintptr) bool {
+	_, err := unix.GetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_SEGMENT)
+	return err == nil
+}
+
+// writeSegments passes the datagrams through the kernel as one, for the network card or its driver to cut up.
+// It reports false if none was sent, as on a route that does not allow that.
+func (w *datagramWriter) writeSegments(datagrams []byte, size int) bool {
+	control := struct {
+		unix.Cmsghdr
+		size uint16
+	}{unix.Cmsghdr{Level: unix.SOL_UDP, Type: unix.UDP_SEGMENT}, uint16(size)}
+	control.SetLen(unix.CmsgLen(2))
+	vector := unix.Iovec{Base: &datagrams[0]}
+	vector.SetLen(len(datagrams))
+	header := unix.Msghdr{Name: &w.address[0], Namelen: uint32(len(w.address)), Iov: &vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&control))}
+	header.SetControllen(unix.CmsgSpace(2))
+	_, _, errno := syscall.RawSyscall(unix.SYS_SENDMSG, w.socket.fd, uintptr(unsafe.Pointer(&header)), 0)
+	return errno == 0
 }
 
 // socketAddress returns the kernel's sockaddr_in, or its sockaddr_in6 unless the socket and the address are both IPv4.

@@ -2,10 +2,15 @@
 
 package rawsock
 
-import "net/netip"
+import (
+	"net/netip"
+	"slices"
+)
 
 // forbidFragments does nothing, since only Linux runs the members that exchange datagrams.
 func forbidFragments(uintptr) {}
+
+func canSegment(uintptr) bool { return false }
 
 // Receive gives take each datagram, cut to size, until the socket is closed.
 func (d *Datagrams) Receive(size int, take func(datagram []byte)) {
@@ -15,7 +20,11 @@ func (d *Datagrams) Receive(size int, take func(datagram []byte)) {
 	}
 }
 
-// Writer returns a function that sends a datagram to an address, or drops it.
-func (d *Datagrams) Writer(to netip.AddrPort) func(datagram []byte) {
-	return func(datagram []byte) { _, _ = d.conn.WriteToUDPAddrPort(datagram, to) }
+// Writer returns a function that sends datagrams of a size to an address, or drops them.
+func (d *Datagrams) Writer(to netip.AddrPort) func(datagrams []byte, size int) {
+	return func(datagrams []byte, size int) {
+		for datagram := range slices.Chunk(datagrams, size) {
+			_, _ = d.conn.WriteToUDPAddrPort(datagram, to)
+		}
+	}
 }

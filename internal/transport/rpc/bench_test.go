@@ -14,7 +14,7 @@ import (
 // BenchmarkEcho runs both ends in one process. TCP is with TLS.
 func BenchmarkEcho(b *testing.B) {
 	for _, network := range []string{"tcp", "datagrams", "unix"} {
-		for _, size := range []int{128, 2 << 10, 64 << 10, 10 << 20} {
+		for _, size := range []int{128, 2 << 10, 6 << 10, 64 << 10, 10 << 20} {
 			for _, callers := range []int{1, 64} {
 				if size*callers < maxAssembling {
 					b.Run(fmt.Sprintf("%s/bytes=%d/callers=%d", network, size, callers), func(b *testing.B) {
