@@ -77,7 +77,7 @@ func (k *Keeper) Give(bytes int64) {
 	defer k.mu.Unlock()
 	if k.blocks != nil {
 		k.blocks.shrink(max(k.blocks.size()-bytes, 0))
-		k.policy.total += bytes // This growth needs no lead.
+		k.policy.gave(time.Now(), bytes)
 	}
 }
 

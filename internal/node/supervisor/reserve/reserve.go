@@ -58,8 +58,8 @@ type policy struct {
 	peak   int64
 	peakAt time.Time
 	// total is what the processes held when that last changed by half a block.
-	total            int64
-	grewAt, shrankAt time.Time
+	total                    int64
+	grewAt, shrankAt, gaveAt time.Time
 	// backed is what the processes and the reserve hold, plus what either has just freed.
 	backed int64
 	// slowBlocks counts the blocks in a row that the hypervisor had to supply.
@@ -91,7 +91,14 @@ func (p *policy) setStopped(now time.Time, stopped bool) {
 	}
 }
 
+// gave notes that bytes were freed for a process that asked. They count as its own at
+// once, so that they are not taken back before it has run, and their growth needs no lead.
+func (p *policy) gave(now time.Time, bytes int64) { p.total, p.gaveAt = p.total+bytes, now }
+
 func (p *policy) decide(now time.Time, u Usage, held int64) target {
+	if now.Sub(p.gaveAt) < reportingDelay {
+		u.Total = max(u.Total, p.total)
+	}
 	if !u.Paced && u.Largest >= p.peak || !u.Changing && now.Sub(p.peakAt) > peakTime {
 		p.peak, p.peakAt = min(u.Largest, p.limit), now
 	}

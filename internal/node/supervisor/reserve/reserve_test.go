@@ -161,3 +161,16 @@ func TestAStopProlongsALeadButBeginsNone(t *testing.T) {
 		t.Errorf("%d MiB are free for one that had ceased to grow", got)
 	}
 }
+
+func TestPagesThatAProcessAskedForWaitUntilItHasRun(t *testing.T) {
+	m := newMachine()
+	m.wait(1000)
+	m.gave(m.now, 8*mib)
+	m.held -= 8 * mib
+	want := m.held / mib
+	waiting := m.after(100*time.Millisecond, true, 1000, 0)
+	taken := m.after(100*time.Millisecond, true, 1000, 8)
+	if waiting != want || taken != want || m.next != changingEvery {
+		t.Errorf("the reserve went from %d MiB to %d and %d, and is looked at every %v", want, waiting, taken, m.next)
+	}
+}
