@@ -13,10 +13,6 @@ import (
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
-// trustedFor is how long after a binary was hashed a new slot runs it unchecked. That spares
-// a rollout the work. A process that is restarted is always checked, since damage may be why.
-const trustedFor = 10 * time.Second
-
 // fetch gets a version's binary, trying again for as long as the version is wanted.
 func (s *Supervisor) fetch(v *version, hash string) {
 	s.mu.Lock()
@@ -39,7 +35,7 @@ func (s *Supervisor) obtain(ctx context.Context, v *version, hash string) bool {
 	for {
 		err := s.fetchOnce(v, hash)
 		if path, absent := s.config.Blobs.Path(hash); absent == nil {
-			s.change(func() { v.binary, v.problem, v.hashed = path, "", time.Now() })
+			s.change(func() { v.binary, v.problem = path, "" })
 			return ctx.Err() == nil
 		}
 		// A source that lacks the binary or is away is no problem of this machine's.

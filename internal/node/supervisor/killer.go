@@ -6,10 +6,14 @@ import (
 	"os"
 	"strings"
 	"syscall"
+	"time"
 )
 
 // A host is short of memory when under one part in leastAvailable is available. Earlyoom acts from there by default.
 const leastAvailable = 10
+
+// It has run out when under exhaustedKiB is. That is checked every guardEvery during a rollout.
+const exhaustedKiB, guardEvery = 32 << 10, 500 * time.Millisecond
 
 // hostMemory is what the kernel tells of the whole host's memory.
 type hostMemory struct {
@@ -56,6 +60,25 @@ func (s *Supervisor) killedFromOutside(p *process) bool {
 	}
 	usage, _ := p.cmd.ProcessState.SysUsage().(*syscall.Rusage)
 	return host.availableKiB-usage.Maxrss >= host.totalKiB/leastAvailable
+}
+
+// guardMemory kills the processes that are starting beside a serving version, if the host's memory has
+// run out. The kernel would choose them too, but only after evicting every program's code for many seconds.
+// An urgent version is spared, since it may be the cure.
+func (s *Supervisor) guardMemory() {
+	if host, err := s.hostMemory(); err != nil || host.availableKiB >= exhaustedKiB {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, v := range s.versions {
+		for _, sl := range v.slots {
+			if sl.process != nil && s.awaitsCut(v) && !v.orders.Urgent {
+				sl.process.crowdedOut = true
+				sl.process.kill()
+			}
+		}
+	}
 }
 
 // kill ends the process at once.

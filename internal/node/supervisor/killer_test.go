@@ -47,3 +47,21 @@ func TestTheKernelCountsItsKills(t *testing.T) {
 		t.Errorf("the host has %+v", host)
 	}
 }
+
+func TestAStartingVersionIsKilledWhenTheHostsMemoryRunsOut(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	var available atomic.Int64
+	available.Store(exhaustedKiB)
+	f.hostMemory = func() (hostMemory, error) { return hostMemory{availableKiB: available.Load()}, nil }
+	f.order(f.version(1, control.Alone, 1), f.version(2, control.Starting, 1))
+	blue := f.await(1, running(1))
+	if green := f.await(2, running(1)); green.Crashes > 0 {
+		t.Errorf("green was killed while there was room: %+v", green)
+	}
+	available.Add(-1)
+	f.await(2, func(p control.ProcessStatus) bool { return p.Problem == errNoRoom.Error() })
+	if after := f.await(1, running(1)); after.PID != blue.PID {
+		t.Errorf("blue was killed too: %+v", after)
+	}
+}

@@ -44,6 +44,8 @@ type process struct {
 	lingers bool
 	// hurried is set, under the same mutex, while endIfDoubted is due for it.
 	hurried bool
+	// crowdedOut is set, under the same mutex, once it has been killed to leave memory for another version.
+	crowdedOut bool
 	// vacated is sent why the process gave up its slot, or nil if it was replaced.
 	vacated chan error
 	// askedToStop sends the one SIGTERM. A second would end the process at once, without its Close.

@@ -60,7 +60,7 @@ func (s *Supervisor) addSlot(v *version, name string) *slot {
 	ctx, drop := context.WithCancelCause(v.ctx)
 	sl := &slot{name: name, version: v, ctx: ctx, drop: drop, reassigned: make(chan struct{}, 1)}
 	v.slots[name] = sl
-	binary, hash, trusted := v.binary, v.orders.Release.Binary, time.Since(v.hashed) < trustedFor
+	binary, hash, trusted := v.binary, v.orders.Release.Binary, v.orders.Stage == control.Starting
 	s.running.Go(func() {
 		s.keepRunning(ctx, sl, binary, hash, trusted)
 		sl.runs.Wait()
@@ -69,7 +69,8 @@ func (s *Supervisor) addSlot(v *version, name string) *slot {
 	return sl
 }
 
-// keepRunning starts the slot's process again and again. Trusted spares the first start the check of its binary.
+// keepRunning starts the slot's process again and again. Trusted spares the first start the check of its binary,
+// which a rollout has just hashed. A process that is restarted is always checked, since damage may be why.
 func (s *Supervisor) keepRunning(ctx context.Context, sl *slot, binary, hash string, trusted bool) {
 	version, backoff := sl.version.number.Load, sleep.Backoff{First: firstBackoff, Longest: longestBackoff}
 	for check := !trusted; ctx.Err() == nil; check = true {
@@ -115,6 +116,7 @@ func (s *Supervisor) keepRunning(ctx context.Context, sl *slot, binary, hash str
 
 var (
 	errCannotStart = errors.New("cannot start the binary")
+	errNoRoom      = errors.New("the node killed the process, since the host has no memory for it beside the serving version; lower --module-memory-mib")
 	errOutsideKill = errors.New("and not for lack of memory")
 )
 
@@ -149,6 +151,8 @@ func (s *Supervisor) reap(sl *slot, p *process, cause error) {
 	case p.replaced:
 		cause = nil
 	case sl.ctx.Err() != nil:
+	case p.crowdedOut:
+		cause = errNoRoom
 	case s.killedFromOutside(p):
 		cause = fmt.Errorf("%w, %w", cause, errOutsideKill)
 	case p.cmd.ProcessState.ExitCode() > 0:

@@ -98,9 +98,7 @@ type version struct {
 	code   control.Code
 	orders control.VersionOrders
 	// binary is the executable's path, once it is here.
-	binary string
-	// hashed is when it was last found whole.
-	hashed  time.Time
+	binary  string
 	problem string
 	// newSources holds a token when the fetch should try again at once.
 	newSources chan struct{}

@@ -42,6 +42,11 @@ func (s *Supervisor) startsBesideAnother(v *version) bool {
 	return v.orders.Stage == control.Starting && len(s.orders.Versions) > 1 && v.ctx.Err() == nil
 }
 
+// awaitsCut is startsBesideAnother, unless the lease has told of the cut before the orders have.
+func (s *Supervisor) awaitsCut(v *version) bool {
+	return s.startsBesideAnother(v) && s.rights.Newer.Version < v.orders.Version
+}
+
 // noteLeaving records when a version became a standby, or was retired. A standby that a rollback
 // wakes is no longer leaving. The caller holds mu.
 func (s *Supervisor) noteLeaving(v *version) {
@@ -76,7 +81,7 @@ func (s *Supervisor) background() background {
 			if leaving || !sl.ready() {
 				b.stoppable = append(b.stoppable, sl.process)
 			}
-			if leaving || s.rights.Newer.Version < v.orders.Version {
+			if leaving || s.awaitsCut(v) {
 				b.patient = append(b.patient, sl.process)
 			}
 			if leaving {
@@ -92,6 +97,7 @@ func (s *Supervisor) throttle() {
 	var (
 		stopped, idle []*process
 		ran, resumed  time.Time // when they were last running, and last continued
+		guarded       time.Time
 	)
 	watched, worked := alarms{}, make(chan os.Signal, 1)
 	signal.Notify(worked, alarmSignal)
@@ -113,6 +119,10 @@ func (s *Supervisor) throttle() {
 			return
 		}
 		now := time.Now()
+		if now.Sub(guarded) >= guardEvery {
+			guarded = now
+			s.guardMemory()
+		}
 		if len(stopped) == 0 {
 			ran = now
 		}
