@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -200,4 +201,48 @@ func TestARecordThatLeavesItsGroupDuringAReadIsNeitherListedNorLost(t *testing.T
 			t.Errorf("the index lists %v, %v; want %d records", page, err, want)
 		}
 	}
+}
+
+func TestNoBuildOfTheLastReleaseWritesBesideAnIndex(t *testing.T) {
+	t.Parallel()
+	indexed := must.Have(table.Describe([]table.Any{indexedCrates}))(t)
+	released := []schema.Table{{Name: "crates", Writable: 1, Forms: []schema.Form{{ID: indexed[0].Forms[0].ID}}}}
+	var catalog schema.Catalog
+	must.Pass(t, catalog.Admit(1, released, schema.Consent{}))
+	catalog.Cut(1)
+	if err := catalog.Check(indexed, schema.Consent{}); !errors.Is(err, schema.ErrBreaking) {
+		t.Errorf("a deploy that adds an index gives %v", err)
+	}
+	must.Pass(t, catalog.Admit(2, indexed, schema.Consent{Breaking: true}))
+	catalog.Cut(2)
+	if err := catalog.Check(released, schema.Consent{Breaking: true, Rollback: true}); !errors.Is(err, schema.ErrUnreadable) {
+		t.Errorf("a rollback gives %v", err)
+	}
+}
+
+func TestAFillGoesOnWhereAnEarlierVersionStopped(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const records = 300
+		n := newNetwork(0)
+		h := &harbour{t: t, store: n}
+		ctx := h.deploy(plainCrates)
+		for key := range records {
+			must.Pass(t, plainCrates.Put(ctx, fmt.Sprint(key), crate{}))
+		}
+		unindexable := strings.Repeat("k", kv.MaxName)
+		must.Pass(t, plainCrates.Put(ctx, unindexable, crate{}))
+		ctx = h.deploy(indexedCrates)
+		if err := h.session.Sweep(ctx, h.catalog.Sweeps(h.version)[0]); !errors.Is(err, table.ErrBadRecord) {
+			t.Fatalf("the first fill gave %v", err)
+		}
+		ctx = h.deploy(indexedCrates)
+		must.Pass(t, indexedCrates.Delete(ctx, unindexable))
+		n.trips()
+		h.sweep()
+		writes := n.trips()[1]
+		if page, _, err := byShip.List(ctx, 0, "", 2*records); len(page) != records || writes > records/4 {
+			t.Errorf("after %d more writes, the index lists %d records, %v", writes, len(page), err)
+		}
+	})
 }

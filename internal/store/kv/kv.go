@@ -52,8 +52,8 @@ type Write struct {
 	// If is the revision that the record must have, unless Always is set.
 	If     uint64
 	Always bool
-	Value  []byte
 	Delete bool
+	Value  []byte
 	// Version is the writer's. A shard refuses one below its floor, except 0.
 	Version uint64
 	// Holder, if set, is a random number that names the run of a job to which the write belongs. It needs a Permit.
