@@ -90,7 +90,11 @@ func (l *load) run(ctx context.Context) error {
 		}
 	case "read":
 		task = func(s kv.Store, due time.Time) {
-			_, err := s.Get(context.Background(), common())
+			key := common()
+			if l.fill > 0 {
+				key = l.filled(mathrand.IntN(l.fill)).Key
+			}
+			_, err := s.Get(context.Background(), key)
 			l.note(due, err)
 		}
 	case "take", "booking":

@@ -26,7 +26,7 @@ type options struct {
 	duration, every, trim, keep, wake              time.Duration
 	upkeep, save                                   string
 	fill, replicas                                 int
-	fair, uncached                                 bool
+	fair                                           bool
 }
 
 func main() {
@@ -41,8 +41,8 @@ func main() {
 	flag.IntVar(&o.fill, "fill", 0, "records to write before the run")
 	flag.StringVar(&o.save, "save", "", "back the filled store up to this file, as for a trial to start from")
 	flag.StringVar(&o.upkeep, "upkeep", "",
-		"a list of add, remove, sweep, expire and backup, done in turn to the filled records after each second report; "+
-			"the run ends after the last, and a backup is then restored")
+		"a list of add, remove, sweep, expire, backup and evict, done in turn to the filled records after each second report; "+
+			"evict keeps the files out of the page cache from then on; the run ends after the last, and a backup is then restored")
 	flag.DurationVar(&o.wake, "wake", 0, "how long a pause lasts; by default, to the end")
 	flag.StringVar(&o.cpus, "cpus", "", "CPUs for the servers, as for taskset; a slash begins the next shard's")
 	flag.StringVar(&o.profile, "profile", "", "directory for the servers' CPU profiles")
@@ -58,7 +58,6 @@ func main() {
 	flag.DurationVar(&o.trim, "trim", time.Minute, "how long the ledger keeps an answer")
 	flag.DurationVar(&o.keep, "keep", 5*time.Minute, "how long the ledger keeps a key")
 	flag.BoolVar(&o.fair, "fair", true, "take turns on the hot key")
-	flag.BoolVar(&o.uncached, "uncached", false, "keep the servers' tables out of the system's page cache, as if memory were short")
 	flag.Parse()
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -101,7 +100,7 @@ func measure(ctx context.Context, o options) (err error) {
 		defer client.Close()
 		l.stores = append(l.stores, client)
 	}
-	if err := l.fillTable(ctx); err != nil {
+	if err := l.fillTable(ctx, s); err != nil {
 		return err
 	}
 	admin := l.stores[0].(*kv.Client)
@@ -110,9 +109,6 @@ func measure(ctx context.Context, o options) (err error) {
 	}
 	loading, endLoad := context.WithCancel(ctx)
 	defer endLoad()
-	if o.uncached {
-		go s.evictTables(ctx)
-	}
 	ended := make(chan error, 1)
 	go func() {
 		var both errgroup.Group

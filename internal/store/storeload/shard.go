@@ -102,15 +102,15 @@ func (s *shard) start(ctx context.Context, o options) (err error) {
 		return err
 	}
 	s.dialer = &rpc.Dialer{Credential: credential}
-	cpus := strings.Split(o.cpus, "/")
 	for i := 0; i < o.shards && err == nil; i++ {
-		o.cpus = cpus[i%len(cpus)]
 		err = s.addShard(ctx, o)
 	}
 	return err
 }
 
 func (s *shard) addShard(ctx context.Context, o options) (err error) {
+	cpus := strings.Split(o.cpus, "/")
+	o.cpus = cpus[len(s.shards.Present())%len(cpus)]
 	each, count := orders{Credential: s.dialer.Credential.Encode(), Profile: o.profile, CacheBytes: int64(o.cache) << 20}, o.replicas
 	if o.engine == "postgres" {
 		if err := s.startDatabases(o.cpus); err != nil {

@@ -14,12 +14,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/walk"
 )
 
 const (
-	table = "/fill"
+	table    = "/fill"
+	fillStep = 5_000_000
 	// fillers is how many operations are under way while the table is filled or checked.
 	fillers = 4096
 	// checked is about how many of its records are read back at the end.
@@ -35,15 +37,15 @@ func (o options) filled(number int) kv.Write {
 	return kv.Write{Key: kv.Key{Space: table, Name: string(seed[:16])}, Value: value}
 }
 
-// eachFilled visits every so many of the table's records.
-func (l *load) eachFilled(every int, visit func(kv.Store, kv.Write) error) error {
+// eachFilled visits every so many of the table's records that have from <= number < to.
+func (l *load) eachFilled(from, to, every int, visit func(kv.Store, kv.Write) error) error {
 	var next atomic.Int64
 	var visiting errgroup.Group
 	for i := range min(fillers, l.fill) {
 		visiting.Go(func() (err error) {
 			for err == nil {
-				number := int(next.Add(1)-1) * every
-				if number >= l.fill {
+				number := from + int(next.Add(1)-1)*every
+				if number >= to {
 					break
 				}
 				err = visit(l.stores[i%len(l.stores)], l.filled(number))
@@ -54,11 +56,18 @@ func (l *load) eachFilled(every int, visit func(kv.Store, kv.Write) error) error
 	return visiting.Wait()
 }
 
-func (l *load) fillTable(ctx context.Context) error {
-	err := l.eachFilled(1, func(s kv.Store, w kv.Write) error {
-		_, _, err := s.Swap(ctx, w)
-		return err
-	})
+// fillTable reports what each fillStep records cost, which shows whether that grows with the shard.
+func (l *load) fillTable(ctx context.Context, s *shard) (err error) {
+	for from := 0; from < l.fill && err == nil; from += fillStep {
+		before, to := s.usage(), min(from+fillStep, l.fill)
+		err = l.eachFilled(from, to, 1, func(store kv.Store, w kv.Write) error {
+			_, _, err := store.Swap(ctx, w)
+			return err
+		})
+		now := s.usage()
+		fmt.Printf("%d records: %v of CPU for each, max RSS %d MiB, disk %d MiB\n",
+			to, (now.cpu-before.cpu)/time.Duration(to-from), now.resident>>20, now.disk>>20)
+	}
 	if err != nil || l.save == "" {
 		return err
 	}
@@ -73,7 +82,7 @@ func (l *load) checkTable(ctx context.Context) error {
 	if strings.Contains(l.upkeep, "expire") {
 		return nil
 	}
-	return l.eachFilled(l.fill/checked+1, func(s kv.Store, w kv.Write) error {
+	return l.eachFilled(0, l.fill, l.fill/checked+1, func(s kv.Store, w kv.Write) error {
 		r, err := s.Get(ctx, w.Key)
 		if err == nil && !bytes.Equal(r.Value, w.Value) {
 			return fmt.Errorf("the record %q has been lost or changed", w.Key.Name)
@@ -136,6 +145,10 @@ func (u *upkeep) do(ctx context.Context, name string) (records int, err error) {
 		return share, s.install(ctx)
 	case "backup":
 		return all, s.startBackup(ctx, u.store)
+	case "evict":
+		go s.evictTables(ctx)
+		sleep.For(ctx, u.options.every)
+		return 0, nil
 	case "sweep":
 		return u.sweep(ctx)
 	case "expire":
