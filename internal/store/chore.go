@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// choreRate is how many records a shard rewrites or expires in a second, for all tables together.
+	// choreRate is the most records that a shard rewrites or expires in a second, for all tables together.
 	choreRate = 40_000
 	// A batch gets at most so much of a chore, since its writes wait for that.
 	choreRows  = 128
@@ -80,7 +80,7 @@ func (s *server) changeInPieces(ctx context.Context, turn restingTurn, pieces []
 			if s.commitsOneByOne() {
 				<-j.done
 			}
-			return max(p.rest, time.Since(began))
+			return max(s.written.governor.Stretch(began, p.rest), time.Since(began))
 		}
 		if p.rest == 0 {
 			queue()

@@ -2,14 +2,20 @@ package store
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/metrics"
+	"github.com/placewell/placewell/internal/base/pace"
 )
 
 // batches counts once for each batch, so that an operation pays nothing for it.
-type batches struct{ count, operations, failed, nanoseconds atomic.Int64 }
+type batches struct {
+	count, operations, failed, nanoseconds atomic.Int64
+	// governor paces moves and chores by the batches that carry requests.
+	governor pace.Governor
+}
 
 func (b *batches) add(jobs []*job, began time.Time, err error) {
 	if len(jobs) == 0 {
@@ -20,6 +26,10 @@ func (b *batches) add(jobs []*job, began time.Time, err error) {
 	b.nanoseconds.Add(int64(time.Since(began)))
 	if err != nil {
 		b.failed.Add(int64(len(jobs)))
+	} else if slices.ContainsFunc(jobs, func(j *job) bool { return j.change == nil }) {
+		b.governor.Note(began, time.Since(began))
+	} else {
+		b.governor.Note(began, 0)
 	}
 }
 

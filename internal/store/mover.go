@@ -15,10 +15,10 @@ import (
 )
 
 const (
-	// intakeRate is how many bytes of rows a shard copies in a second, from all its givers together.
-	intakeRate = 64 << 20
+	// intakeRate is the most bytes of rows that a shard copies in a second, from all its givers together.
+	intakeRate = 96 << 20
 	// A call carries up to pagesPerCall pages of rows, or about callBytes.
-	pagesPerCall = 8
+	pagesPerCall = 16
 	callBytes    = 1 << 20
 	// restartAfter is how long a move may fail before its copy is given up, so that its log does not fill the disk.
 	restartAfter = 10 * time.Minute
@@ -134,7 +134,10 @@ func (m *mover) copyRows(ctx context.Context, cursor []byte) (progress kv.Progre
 		var sending errgroup.Group
 		sent := page
 		sending.Go(func() error {
+			// The taker paces the pages by its own writes. The giver's may feel them more.
+			next := time.Now().Add(m.written.governor.Stretch(time.Now(), copyTime(sent)))
 			_, err := m.send(ctx, sent)
+			sleep.For(ctx, time.Until(next))
 			return err
 		})
 		page, _, err = m.readPage(ctx, endOf(sent))
@@ -176,6 +179,15 @@ func (m *mover) readPage(ctx context.Context, cursor []byte) (page kv.Transfer, 
 	return page, caughtUp, err
 }
 
+// copyTime returns how long a page and those that follow it take at full speed.
+func copyTime(page kv.Transfer) time.Duration {
+	size := len(page.Rows)
+	for _, p := range page.Following {
+		size += len(p.Rows)
+	}
+	return time.Duration(size) * time.Second / intakeRate
+}
+
 // endOf returns the cursor after a page and those that follow it.
 func endOf(page kv.Transfer) []byte {
 	if n := len(page.Following); n > 0 {
@@ -185,6 +197,7 @@ func endOf(page kv.Transfer) []byte {
 }
 
 func (m *mover) send(ctx context.Context, page kv.Transfer) (kv.Progress, error) {
+	page.Usual = m.written.governor.Usual()
 	progress, err := m.peers.Transfer(ctx, m.taker, page)
 	switch {
 	case err != nil:
@@ -202,6 +215,7 @@ func (m *mover) send(ctx context.Context, page kv.Transfer) (kv.Progress, error)
 // take serves kv.OpTransfer.
 func (s *server) take(ctx context.Context, page kv.Transfer) (progress kv.Progress, err error) {
 	s.peers.Witness(page.Instant)
+	s.written.governor.Assume(page.Usual)
 	defer func() { progress.Instant, progress.SmallPages = s.seen.Instant(), s.commitsOneByOne() }()
 	var rejected error
 	if len(page.From) == 0 {

@@ -27,14 +27,14 @@ const (
 	// moveWidth is the most slots in a move. It keeps the logged writes few, but each move costs a commit for each space.
 	moveWidth = 4096
 	// The size of a page, which the taker's writes queue behind. It may go over by a few rows.
-	transferRows  = 1024
+	transferRows  = 512
 	smallPageRows = 128
 	transferBytes = 256 << 10
 	// transferSpaces is how many spaces a page may span, and fetchedRows how many logged keys are read at once.
 	transferSpaces = 16
 	fetchedRows    = 32
 	// loggedRows is how much of the log a page may cover. A hot key is in it many times.
-	loggedRows = 8 * transferRows
+	loggedRows = 16 * transferRows
 	// The giver releases a span once the taker's clock lags by no more than lagWaited. Beyond lagMadeUp it starts again.
 	lagWaited millis = 15
 	lagMadeUp millis = 10_000
@@ -115,7 +115,12 @@ func (v *View) packRows(page *kv.Transfer, small bool) {
 	}
 	page.To = page.From
 	for spaces := 0; spaces < transferSpaces && room > 0 && len(page.Rows) < transferBytes; spaces++ {
-		from, to := v.NextRows(page.Move.Span, string(page.To))
+		from, to := string(page.To), ""
+		if key, err := splitKey(from); spaces == 0 && err == nil {
+			to = position(key.Space, page.Move.Span.To, "") // Most pages go on in the space of the last, which spares a search.
+		} else {
+			from, to = v.NextRows(page.Move.Span, from)
+		}
 		if from == "" {
 			page.To = []byte(numberedKey(changeTag, page.Move.ID))
 			return
