@@ -24,7 +24,7 @@ A rig run then failed 10 s of traffic. A regrouping had begun 5 s before the zon
 Its logs were not kept, so these causes come from reading, and each was reproduced in simulation:
 
 - A new leader carried on with a move on all machines at once, though a rollout had paused it. The log now says that the machines take turns, and a zone's loss ends such a move.
-- In a rollout, nothing corrected the costs by which routing divides work between kinds. The survivors' CPU now does. A ledger's last machine that was a third slower went from 110-140% of its CPU to 93-110% in ten seeds.
+- In a rollout, nothing corrected the costs by which routing divides work between kinds. The survivors' CPU now does. A ledger's last machine that was a third slower went from 110-140% of its CPU to 93-110% in nine seeds.
 - Under 5% of failures counted as none, so a saturated kind could stay so. It may now regroup by turns, if that relieves it by 8%. Eight of twelve seeds did, and ended at 78 to 84%. The other four stayed at 92 to 101%.
 
 Routing also counted a withheld zone's idle machines as capacity and as gateways. It now leaves them out.

@@ -18,12 +18,14 @@ import (
 )
 
 // crowdSize is how many puppets share a process. Each needs a descriptor for every manager.
-const crowdSize = 1250
+const crowdSize = 834
 
-// A crowd is a process of puppets.
+// A crowd is a process of puppets, which are of one zone.
 type crowd struct {
 	ask     io.Writer
 	answers *json.Decoder
+	process *os.Process
+	config  child
 }
 
 // health sums up some puppets.
@@ -47,18 +49,23 @@ func (h health) and(other health) health {
 
 // spawnCrowds starts puppets in other processes, and waits for them to join.
 func (c *cluster) spawnCrowds(machines int) (crowds []crowd) {
-	for first := 0; first < machines; first += crowdSize {
-		_, in, out := c.spawn(child{
+	size := min(crowdSize, (machines+2)/3)
+	for first := 0; first < machines; first += size {
+		crowds = append(crowds, c.spawnCrowd(child{
 			Managers: c.addresses, Credential: c.nodeDialer.Credential.Encode(),
-			First: first, Puppets: min(crowdSize, machines-first), Memory: c.memory,
-		})
-		crowds = append(crowds, crowd{in, json.NewDecoder(out)})
+			First: first, Puppets: min(size, machines-first), Memory: c.memory, Zone: fmt.Sprint("zone", len(crowds)%3),
+		}))
 	}
 	c.eventually("the machines join", func() bool {
 		time.Sleep(time.Duration(machines) * 200 * time.Microsecond) // a status is costly
 		return len(c.status().Machines) == machines
 	})
 	return crowds
+}
+
+func (c *cluster) spawnCrowd(config child) crowd {
+	process, in, out := c.spawn(config)
+	return crowd{in, json.NewDecoder(out), process, config}
 }
 
 func (c *cluster) health(crowds []crowd) health {
@@ -102,6 +109,7 @@ func runCrowd(c child, credential *pki.Credential) error {
 	puppets := make([]*puppet, c.Puppets)
 	for i := range puppets {
 		puppets[i] = newPuppet(fmt.Sprint("n", c.First+i), c.Memory).withKeeper()
+		puppets[i].machine.Zone = c.Zone
 		go puppets[i].run(context.Background(), dialer, c.Managers)
 	}
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {

@@ -51,6 +51,7 @@ type child struct {
 	// A crowd has Puppets, which are numbered from First.
 	First, Puppets int
 	Memory         int64
+	Zone           string
 }
 
 func TestMain(m *testing.M) {
@@ -184,6 +185,20 @@ func TestScale(t *testing.T) {
 		phase("rollout", deploy(fmt.Sprint("b", 2+i)))
 	}
 	phase("steady", func() { time.Sleep(20 * time.Second) })
+	lost := slices.DeleteFunc(slices.Clone(crowds), func(c crowd) bool { return c.config.Zone != "zone0" })
+	crowds = slices.DeleteFunc(crowds, func(c crowd) bool { return c.config.Zone == "zone0" })
+	phase("zone lost", func() {
+		for _, crowd := range lost {
+			c.ok(crowd.process.Kill())
+		}
+		time.Sleep(lease.DefaultLength + 5*time.Second)
+	})
+	phase("zone returns", func() {
+		for _, crowd := range lost {
+			crowds = append(crowds, c.spawnCrowd(crowd.config))
+		}
+		time.Sleep(25 * time.Second)
+	})
 	if *fleetProfiles != "" {
 		return // A leader that is killed writes no profile.
 	}
