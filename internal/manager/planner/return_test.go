@@ -125,13 +125,15 @@ func TestAZoneThatIsLostWhileAVersionIsMeasuredKeepsItsPlaces(t *testing.T) {
 
 func TestTheForecastIsNearTheSurvivorsLoad(t *testing.T) {
 	t.Parallel()
-	c := halfBusy(t, 4, 1)
-	forecast := c.Planner.Summary().ZoneLoss
-	c.Controls.Frozen = true
-	setDown(c, forecast.Zone, true)
-	c.Run(15 * time.Second)
-	if math.Abs(c.Last.Peak-forecast.CPU) > 0.08 {
-		t.Errorf("the fleet %v, but they need %.2f", forecast, c.Last.Peak)
+	for seed := range uint64(3) {
+		c := halfBusy(t, 4, seed+1)
+		forecast := c.Planner.Summary().ZoneLoss
+		c.Controls.Frozen = true
+		setDown(c, forecast.Zone, true)
+		c.Run(15 * time.Second)
+		if math.Abs(c.Last.Peak-forecast.CPU) > 0.05 {
+			t.Errorf("the fleet %v, but they need %.2f", forecast, c.Last.Peak)
+		}
 	}
 }
 
