@@ -138,6 +138,7 @@ const (
 func (p *Planner) quote(model *layout.Model, current, target layout.Layout, changePrice float64) (o offer, reachable bool) {
 	members := movable(p.members)
 	o = offer{target: target, wants: move.Assign(&p.rules, members, target), share: p.affordableShare()}
+	move.SpreadZones(&p.rules, members, o.wants)
 	target = p.fit(model, o.wants, changePrice)
 	// Only what requests pay is a reason to hurry. A risk, such as a module's having one replica, is not.
 	paid := func(l layout.Layout) float64 { return model.Score(l) - model.Overhead() }

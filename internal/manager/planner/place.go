@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/manager/planner/layout"
-	"github.com/placewell/placewell/internal/manager/planner/move"
 	"github.com/placewell/placewell/internal/manager/planner/search"
 )
 
@@ -45,7 +44,7 @@ func (p *Planner) place() {
 	if p.problem != nil && p.forgetGrowth() {
 		repaired, p.problem = search.Repair(&p.rules, current.Alike(), p.random)
 	}
-	p.adopt(move.Assign(&p.rules, movable(p.members), repaired), repair, p.affordableShare())
+	p.adopt(p.assign(repaired), repair, p.affordableShare())
 }
 
 // takeOver accepts what the machines run as the layout, if that is every module
@@ -107,7 +106,7 @@ func (p *Planner) placeFirst() {
 	}
 	p.revision++
 	p.placed, p.informed, p.earlier = true, p.profile.Informed(), nil
-	p.adopt(move.Assign(&p.rules, movable(p.members), start), initial, 1)
+	p.adopt(p.assign(start), initial, 1)
 }
 
 // rememberAbsent keeps the last version's places for the machines that are down, so that a zone that

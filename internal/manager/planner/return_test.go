@@ -83,6 +83,23 @@ func TestTheRequestsThatDieWithAZoneCauseNoMove(t *testing.T) {
 	})
 }
 
+func TestMachinesThatDieInEveryZoneAreNotWaitedFor(t *testing.T) {
+	t.Parallel()
+	c := serve(t, inZones(newCluster(larkspur(t), 24, 1), 8, 8, 8), time.Minute)
+	c.MayLose = true
+	ledgers, dead := holders(c, "ledger"), map[string]int{}
+	for _, m := range append(ledgers[:1:1], c.Machines...) {
+		if !m.Down && m != ledgers[1] && dead[m.Zone] < 2 {
+			m.Down = true
+			dead[m.Zone]++
+		}
+	}
+	c.Run(90 * time.Second)
+	if n := len(holders(c, "ledger")); n != 2 {
+		t.Errorf("the ledger has %d replicas", n)
+	}
+}
+
 func TestTheSurvivorsRoutingIgnoresAZoneThatIsStillStarting(t *testing.T) {
 	t.Parallel()
 	c := halfBusy(t, 10, 1)
@@ -120,6 +137,28 @@ func TestAZoneThatIsLostWhileAVersionIsMeasuredKeepsItsPlaces(t *testing.T) {
 	c.Run(20 * time.Second)
 	if after := placement(c); !slices.EqualFunc(after, before, slices.Equal) {
 		t.Errorf("the machines ran %v, and now run %v", before[:10], after[:10])
+	}
+}
+
+// These zones were named after the layout was made, so the survivors have uneven shares of its kinds.
+func TestAVersionThatIsPlacedWithoutAZoneKeepsTheSurvivorsPlaces(t *testing.T) {
+	t.Parallel()
+	c := serve(t, newCluster(larkspur(t), 60, 1), 90*time.Second)
+	before := placement(c)
+	byKind := slices.SortedStableFunc(slices.Values(c.Machines), func(a, b *simulate.Machine) int { return slices.Compare(a.Running(), b.Running()) })
+	c.Controls.Silent = map[string]time.Duration{}
+	for i, m := range byKind {
+		m.Zone = []string{"a", "b"}[i/30]
+		if i%3 == 0 {
+			m.Zone, m.Down, c.Controls.Silent[m.Name] = "lost", true, time.Second
+		}
+	}
+	c.Deploy(c.Workload, c.Planner.State())
+	serve(t, c, 10*time.Second)
+	for i, m := range c.Machines {
+		if !m.Down && !slices.Equal(m.Running(), before[i]) {
+			t.Errorf("%s ran %v, and now runs %v", m.Name, before[i], m.Running())
+		}
 	}
 }
 

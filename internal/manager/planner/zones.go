@@ -92,7 +92,7 @@ type outage struct {
 
 func (p *Planner) watchZones(resized bool) {
 	lost := p.zoneIsLost()
-	if lost || p.evacuating() {
+	if lost && p.someZoneIsMostlyAbsent() || p.evacuating() {
 		p.outage.lastedTo = p.now
 	}
 	if lost && resized {
@@ -100,6 +100,18 @@ func (p *Planner) watchZones(resized bool) {
 		// routing would swamp those. The next report of each still covers some time before it.
 		p.outage.resizedAt, p.disturbedAt = p.now, p.now.Add(profile.Period)
 	}
+}
+
+// someZoneIsMostlyAbsent tells a zone's loss from that of as many scattered machines, which are less likely to return.
+// A new leader has no zone for the machines that it has not heard, so they count as one.
+func (p *Planner) someZoneIsMostlyAbsent() bool {
+	present := zoneSizes(p.present)
+	for zone, size := range zoneSizes(p.all) {
+		if 2*present[zone] < size {
+			return true
+		}
+	}
+	return false
 }
 
 // within reports whether something has happened, and under d ago.
@@ -130,6 +142,16 @@ func (p *Planner) outOfRoom() bool {
 	const full = 0.96
 	total, measured := p.usageOf(everyMachine)
 	return measured && p.zoneIsLost() && (p.overload() > 0 || p.busiest(p.wanted())*total.Lately > full*total.Available)
+}
+
+// assign gives each member a kind of a layout. Survivors exchange no kinds to even out their zones, since the lost zone's return would undo that.
+func (p *Planner) assign(l layout.Layout) []layout.Set {
+	members := movable(p.members)
+	wants := move.Assign(&p.rules, members, l)
+	if !p.zoneIsLost() {
+		move.SpreadZones(&p.rules, members, wants)
+	}
+	return wants
 }
 
 // respread gives each zone its share of each kind again, after machines have come or gone.

@@ -8,7 +8,7 @@ import (
 )
 
 // Assign gives each machine a kind of target, which must account for just these
-// machines. It starts as little as it can, and spreads modules over zones.
+// machines. It starts as little as it can, and takes machines from the zones by turns.
 func Assign(rules *layout.Rules, machines []*Machine, target layout.Layout) []layout.Set {
 	var present layout.Layout
 	var groups [][]int
@@ -54,7 +54,6 @@ func Assign(rules *layout.Rules, machines []*Machine, target layout.Layout) []la
 		groups[p.group] = groups[p.group][n:]
 		open[p.kind].Count -= n
 	}
-	SpreadZones(rules, machines, wants)
 	return wants
 }
 
