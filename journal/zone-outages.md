@@ -15,6 +15,7 @@ its machines return a quarter of a second apart.
 | With some of the zone back, the planner fitted the layout to that partial fleet. A machine that came early also lost its modules with a `MaxShare` for good. | When one machine returns, the others are expected again. | On 30, 60 and 201 machines, four seeds each: 8 to 290 in all twelve runs; then none in ten, and 41 and 44 in the others |
 | After 10 minutes the places were forgotten, and each newcomer copied the busiest kind. The zones then exchanged machines. | A newcomer takes the kind that its zone most lacks. Zones exchange nothing while machines arrive. | After 800 s, on 60 and 201 machines, three seeds each: 264 to 1,242; then none |
 | A version that was measuring its modules when the zone died kept no places for it. | It keeps them. | A test only |
+| A version that was placed during the loss evened out the two other zones, and the return undid that. | Survivors exchange no kinds. | 39 on 156 real machines; then a test only |
 | The first second of a cold zone's CPU passed for a steady figure. | The layout is held for 30 s more. | Seen on real machines only |
 
 Remembering places for a day was not built. It needs each machine's zone and absence in the log, and does nothing for machines that come back under new names.
@@ -38,6 +39,8 @@ Ten seeds lost all but two replicas of a busy module, on 24 machines in a rollou
 | Before | 9 to 17, and over 32 twice |
 | A regrouping may replace a repair, and earns its price five times as fast | 9 to 15 |
 | A hurried machine makes room while its first modules start | 8 to 13 |
+
+Deleting the rule that saturated modules keep their replicas would save 40 lines. It failed 9% more requests over these seeds, so the rule stays.
 
 The move itself fails up to half of the requests for about 6 s, which is the time to stop a module and start another. So in the first 10 s of a loss, whose own
 failures look like an overload, the model must agree that CPU is short.
