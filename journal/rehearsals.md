@@ -6,3 +6,6 @@
 2. Do two-core machines at peak survive a zone's loss in a rollout? The rig's machines can carry only 0.6 of peak through one.
 
 The smallest clusters that answer are 20 machines of one core, and 36 of two cores in three zones.
+
+3. Does anything that zones and continuous backup added grow with the fleet? The step between 36 machines and the full size is 156.
+4. Does the idle class help where the limit is a hypervisor's quota? The rig has none.
