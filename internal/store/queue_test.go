@@ -35,17 +35,12 @@ func (s subject) enqueue(t *testing.T, kind string, state queue.State, count int
 
 // claimAll claims the tasks that are due at now.
 func claimAll(t *testing.T, s kv.Store, kind string, now kv.Instant, limit int) (claimed []queue.Task) {
-	heads, err := queue.AllHeads(t.Context(), s, queue.SpacePrefix+kind, queue.Waiting)
-	for len(heads) > 0 && err == nil {
-		var tasks []queue.Task
-		tasks, err = queue.Claim{Head: heads[0], Now: now, Limit: limit, Until: now}.Take(t.Context(), s)
-		claimed = append(claimed, tasks...)
-		if len(tasks) == 0 {
-			heads = heads[1:]
+	for _, head := range must.Get(queue.AllHeads(t.Context(), s, queue.SpacePrefix+kind, queue.Waiting)) {
+		head.Time = now
+		for more := true; more; {
+			claim := must.Get(queue.NewClaim(t.Context(), s, 0, head, limit, now))
+			claimed, more = append(claimed, must.Get(claim.Read(t.Context(), s))...), claim.Count > 0
 		}
-	}
-	if err != nil {
-		t.Error(err)
 	}
 	return claimed
 }

@@ -10,7 +10,7 @@ import (
 const (
 	// leakGrace is how long a call may outlast its route's timeout before it has leaked.
 	leakGrace = 2 * time.Second
-	// taskTimeout stands in for a route's timeout, for the calls of background work.
+	// taskTimeout stands in for a route's timeout, for the calls of background work and of tasks.
 	taskTimeout = 5 * time.Minute
 
 	// One method, or the handler, of one route is full when the process has maxLeaked
@@ -158,10 +158,13 @@ func (c *Census) MarkAgain() {
 }
 
 func (c *Census) timeout(node *traffic.Node) time.Duration {
-	if node.Route.Index == control.NoRoute {
+	switch {
+	case node.Route.Index != control.NoRoute:
+		return c.program.Routes[node.Route.Index].Timeout
+	case node.Method == control.Handler:
 		return taskTimeout
 	}
-	return c.program.Routes[node.Route.Index].Timeout
+	return max(taskTimeout, c.program.Methods[node.Method].Timeout)
 }
 
 // ages is what is known of how old an edge's calls are.

@@ -74,8 +74,9 @@ func (o *operation) send(ctx context.Context, d *Declaration, argument any, how 
 		return kv.Enqueue(ctx, store, o.writer(), t.Key(), value)
 	}
 	t.Slot = store.Map().HomeSlot(o.txn.Slot()) // The write that commits then also resolves the task's lock.
-	return o.txn.Start(o.writer(), t.Key(), func(op *txn.Op) error {
-		_, _, err := op.Swap(kv.Write{Always: true, Value: value})
+	w := kv.Write{Key: t.Key(), Always: true, Value: value}
+	return o.txn.StartWith(o.writer(), kv.Rider{Kind: kv.StepSwap, Write: w}, func(op *txn.Op) error {
+		_, _, err := op.Swap(w)
 		return err
 	})
 }
@@ -116,7 +117,8 @@ func Consume(ctx context.Context, t *queue.Task, body func(context.Context) erro
 	return Atomically(ctx, func(ctx context.Context) error {
 		s, err := enterSession(ctx, true)
 		if err == nil {
-			err = s.txn.Start(s.writer(), t.Key(), func(op *txn.Op) error { return lockAndEdit(op, t.Record, true, remove) })
+			deletion := kv.Rider{Kind: kv.StepSwap, Write: kv.Write{Key: t.Key(), If: t.Revision, Delete: true}}
+			err = s.txn.StartWith(s.writer(), deletion, func(op *txn.Op) error { return lockAndEdit(op, t.Record, true, remove) })
 		}
 		s.end()
 		if err != nil {

@@ -92,10 +92,10 @@ func (r *Runner) pause(probes int) time.Duration {
 
 func (r *Runner) poll(ctx context.Context, probe int) {
 	if rand.N(rarePolls) == 0 {
-		r.report(r.drain(ctx, probe, queue.Running))
-		r.report(r.drain(ctx, probe, queue.Held))
+		r.claimDue(ctx, probe, queue.Running)
+		r.claimDue(ctx, probe, queue.Held)
 	}
-	r.report(r.drain(ctx, probe, queue.Waiting))
+	r.claimDue(ctx, probe, queue.Waiting)
 }
 
 // report leaves out refusals, since the managers report a shard that does not serve.
@@ -105,54 +105,61 @@ func (r *Runner) report(err error) {
 	}
 }
 
-// drain claims the tasks of one shard and state whose time has come, until there are none.
-func (r *Runner) drain(ctx context.Context, probe int, state queue.State) error {
-	// Each read goes on from the last, since the rows that were deleted before it take time to pass.
-	for since, more := kv.Instant(0), true; more; {
-		page, err := queue.Heads(ctx, r.Store, r.space(), probe, state, since)
-		if len(page.Tasks) == 0 || state == queue.Held && !r.isResumed(ctx, &page) {
-			return err
-		}
-		now, _ := r.Driver.Clock().Bounds(&page)
-		since, more = now, false
-		for _, head := range page.Tasks {
-			if head.Time > now {
-				continue
-			}
-			full, err := r.claim(ctx, &page, queue.Claim{Head: head, Now: now, Version: r.Version})
-			if err != nil {
-				return err
-			}
-			since, more = min(since, head.Time), more || full
+// claimDue claims the tasks of one shard and state whose time has come. Its slots take turns.
+func (r *Runner) claimDue(ctx context.Context, probe int, state queue.State) {
+	page, err := queue.Heads(ctx, r.Store, r.space(), probe, state)
+	r.report(err)
+	now, _ := r.Driver.Clock().Bounds(page.Instant)
+	var queues []queue.Task
+	for _, head := range page.Tasks {
+		if head.Time <= now && (state != queue.Held || r.isResumed(ctx, &page)) {
+			head.Time = now
+			queues = append(queues, head)
 		}
 	}
-	return nil
+	for ; len(queues) > 0 && ctx.Err() == nil; queues = queues[1:] {
+		if r.claim(ctx, queues[0], attempt{Runner: r, page: &page, lost: state == queue.Running}) {
+			queues = append(queues, queues[0])
+		}
+	}
 }
 
-// claim claims as many tasks as there are places for, and starts their attempts. It reports whether it got so many.
-func (r *Runner) claim(ctx context.Context, page *queue.Page, c queue.Claim) (full bool, _ error) {
-	c.Limit = r.takePlaces(ctx)
-	if c.Limit == 0 {
-		return false, nil
+// claim claims as many tasks as there are places for, and reports whether more may be due.
+// They are read beside the next claim, and each then gets an attempt like the given one.
+func (r *Runner) claim(ctx context.Context, due queue.Task, like attempt) (more bool) {
+	places := r.takePlaces(ctx)
+	if places == 0 {
+		return false
 	}
 	r.Driver.begin()
 	defer r.Driver.end()
-	_, latest := r.Driver.Clock().Bounds(page)
-	c.Until = kv.InstantOf(latest.Time().Add(startWithin + r.Timeout + reportWithin))
-	startBy := time.Now().Add(startWithin)
-	tasks, err := c.Take(context.WithoutCancel(ctx), r.Store)
-	for range c.Limit - len(tasks) {
-		<-r.places
-	}
-	for _, t := range tasks {
-		a := &attempt{Runner: r, task: t, page: page, startBy: startBy, lost: c.Head.State == queue.Running}
-		r.Driver.begin()
-		r.work.Go(func() {
-			defer r.Driver.end()
-			a.run(ctx)
-		})
-	}
-	return len(tasks) == c.Limit, err
+	_, latest := r.Driver.Clock().Bounds(max(like.page.Instant, kv.ClockOf(r.Store).Instant()))
+	lostAt := kv.InstantOf(latest.Time().Add(startWithin + r.Timeout + reportWithin))
+	like.startBy = time.Now().Add(startWithin)
+	claim, err := queue.NewClaim(context.WithoutCancel(ctx), r.Store, r.Version, due, places, lostAt)
+	r.report(err)
+	r.start(func() {
+		tasks, err := claim.Read(context.WithoutCancel(ctx), r.Store)
+		r.report(err)
+		for range places - len(tasks) {
+			<-r.places
+		}
+		for _, t := range tasks {
+			a := like
+			a.task = t
+			r.start(func() { a.run(ctx) })
+		}
+	})
+	return claim.More
+}
+
+// start runs work that holds claimed tasks, for which both Run and a test's driver wait.
+func (r *Runner) start(work func()) {
+	r.Driver.begin()
+	r.work.Go(func() {
+		defer r.Driver.end()
+		work()
+	})
 }
 
 // takePlaces waits for a place, and takes more if they are free. It leaves half, so that a shard which hangs stops no other.

@@ -107,7 +107,7 @@ func (r *Runner) keepSchedule(ctx context.Context) {
 func (r *Runner) advanceSchedule(ctx context.Context, record kv.Record, due time.Time) error {
 	w := kv.Write{Key: kv.Key{Space: scheduleSpace, Name: r.Name}, If: record.Revision, Version: r.Version}
 	page, err := queue.Look(ctx, r.Store, w.Key.Slot())
-	now, _ := r.Driver.Clock().Bounds(&page)
+	now, _ := r.Driver.Clock().Bounds(page.Instant)
 	w.Value = field.AppendUints(field.AppendBytes(nil, r.Schedule.text), uint64(now))
 	switch {
 	case err != nil, due.After(now.Time()):

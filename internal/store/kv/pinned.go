@@ -14,6 +14,9 @@ func Pin(space string, slot int, rest string) Key {
 	return Key{Space: space, Name: string([]byte{byte(slot >> 8), byte(slot)}) + rest}
 }
 
+// Unpinned returns the name of a pinned key without its slot.
+func (k Key) Unpinned() string { return k.Name[min(len(k.Name), pinSize):] }
+
 // Pinned reports whether k's space is pinned.
 func (k Key) Pinned() bool { return strings.HasPrefix(k.Space, PinnedPrefix) }
 

@@ -4,13 +4,17 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/placewell/placewell/internal/base/field"
 	"github.com/placewell/placewell/internal/base/outcome"
 )
 
-// A queue is the records of one slot of a pinned space, in order of name. Its steps read a range of them, and
-// rename them atomically. They never wait for a scan's turn. Package queue gives the names their meaning.
+// A queue is the records of one space and slot whose names have the same first byte, in order of name. Its steps read a
+// range of them, and rename them atomically. They never wait for a scan's turn. Package queue gives the names their meaning.
+
+// QueuePrefix begins the name of each space that has queues. It is part of the stored format.
+const QueuePrefix = "@task/"
 
 // The most records that one step reads, and that one claims.
 const (
@@ -18,7 +22,7 @@ const (
 	MaxClaim     = 256
 )
 
-// A QueueRange is the first records, at most Limit, with From <= name < To. The names leave out the slot.
+// A QueueRange is the first records of a queue, at most Limit, with From <= name < To. The names leave out the slot.
 type QueueRange struct {
 	From, To string
 	Limit    int
@@ -81,11 +85,12 @@ func Enqueue(ctx context.Context, s Store, by Writer, key Key, value []byte) err
 
 // ClaimQueue gives r.Prefix to the records of a range that no transaction has locked, and returns how many those were.
 // A caller whose prefix is its own reads that to learn which, and so it can also after an unknown outcome.
-func ClaimQueue(ctx context.Context, s Store, by Writer, space string, slot int, r QueueRange) (int, error) {
+// The range must begin where its queue does. More is a hint that it has further records.
+func ClaimQueue(ctx context.Context, s Store, by Writer, space string, slot int, r QueueRange) (count int, more bool, _ error) {
 	w := by.write(Pin(space, slot, ""))
 	w.Value = r.Append(nil)
 	answer, err := s.Step(ctx, w, Step{Kind: StepClaim})
-	return int(answer.Revision), err
+	return int(answer.Revision), len(answer.Value) > 0, err
 }
 
 // Rename replaces the record from by another in its slot. It reports whether from had a record, and otherwise does nothing.
@@ -100,12 +105,12 @@ func (s *Step) OnQueue() bool {
 }
 
 func (s *Step) validateOnQueue(w *Write) error {
-	valid := w.Key.Pinned() && w.Expiry == Expiry{} && !w.Queue && !w.Guess
+	valid := strings.HasPrefix(w.Key.Space, QueuePrefix) && w.Expiry == Expiry{} && !w.Queue && !w.Guess
 	var err error
 	switch s.Kind {
 	case StepReadQueue, StepClaim:
 		r, malformed := ParseQueueRange(w.Value)
-		valid = valid && malformed == nil && r.Limit > 0 && len(r.Prefix) <= MaxName-pinSize
+		valid = valid && malformed == nil && r.Limit > 0 && len(r.Prefix) <= MaxName-pinSize && (s.Kind != StepClaim || len(r.From) == 1)
 	case StepRename:
 		valid = valid && len(s.Writes) == 1 && s.Writes[0].Key.Space == w.Key.Space && s.Writes[0].Key.Slot() == w.Key.Slot()
 		if valid {

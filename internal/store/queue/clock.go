@@ -13,10 +13,10 @@ type Clock struct{ ahead atomic.Int64 }
 // Now returns the time on this machine.
 func (c *Clock) Now() time.Time { return c.shift(time.Now()) }
 
-// Bounds returns the earlier and the later of this machine's time and that of the shard which gave p.
+// Bounds returns the earlier and the later of this machine's time and a shard's instant.
 // A time has come once both have reached it, so no machine's own clock can start a task early.
-func (c *Clock) Bounds(p *Page) (earlier, later kv.Instant) {
-	own, shard := kv.InstantOf(c.Now()), kv.InstantOf(c.shift(p.Instant.Time()))
+func (c *Clock) Bounds(instant kv.Instant) (earlier, later kv.Instant) {
+	own, shard := kv.InstantOf(c.Now()), kv.InstantOf(c.shift(instant.Time()))
 	return min(own, shard), max(own, shard)
 }
 

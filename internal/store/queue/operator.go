@@ -47,7 +47,7 @@ func (b Backlog) IsLate() bool { return b.Late() >= time.Minute }
 // AllHeads is Heads for the whole store.
 func AllHeads(ctx context.Context, store kv.Store, space string, state State) (heads []Task, _ error) {
 	for _, probe := range store.Map().Probes() {
-		page, err := Heads(ctx, store, space, probe, state, 0)
+		page, err := Heads(ctx, store, space, probe, state)
 		if err != nil {
 			return nil, err
 		}
@@ -62,9 +62,7 @@ func each(ctx context.Context, store kv.Store, kind string, state State, r kv.Qu
 	heads, err := AllHeads(ctx, store, SpacePrefix+kind, state)
 	slices.SortFunc(heads, func(a, b Task) int { return cmp.Compare(a.Time, b.Time) })
 	for more := true; len(heads) > 0 && more && err == nil; heads = heads[1:] {
-		rest := r
-		rest.From = max(r.From, heads[0].front())
-		err = walk(ctx, store, &heads[0], rest, func(t Task) bool {
+		err = walk(ctx, store, &heads[0], r, func(t Task) bool {
 			more = visit(t)
 			return more
 		})

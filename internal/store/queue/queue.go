@@ -53,10 +53,9 @@ func read(ctx context.Context, store kv.Store, space string, slot int, r kv.Queu
 	return page, nil
 }
 
-// Heads returns, for each slot of the shard that holds probe, the first task in a state whose time is at least since.
-// They have no arguments.
-func Heads(ctx context.Context, store kv.Store, space string, probe int, state State, since kv.Instant) (Page, error) {
-	return read(ctx, store, space, probe, kv.QueueRange{From: at(state, since), To: at(state, never), Limit: 1, EverySlot: true})
+// Heads returns, for each slot of the shard that holds probe, the first task in a state, without its argument.
+func Heads(ctx context.Context, store kv.Store, space string, probe int, state State) (Page, error) {
+	return read(ctx, store, space, probe, kv.QueueRange{From: at(state, 0), To: at(state, never), Limit: 1, EverySlot: true})
 }
 
 // Look returns a page with no tasks, from the shard that holds a slot.
@@ -77,35 +76,41 @@ func walk(ctx context.Context, store kv.Store, head *Task, r kv.QueueRange, visi
 				return nil
 			}
 		}
-		r.From = page.Tasks[len(page.Tasks)-1].Key().Name[2:] + "\x00"
+		r.From = page.Tasks[len(page.Tasks)-1].Key().Unpinned() + "\x00"
 	}
 }
 
-// A Claim asks for at most Limit tasks, from Head on in its slot and state, whose time is at most Now.
+// A Claim is some tasks that are Running for its holder alone.
 type Claim struct {
-	Head    Task
-	Now     kv.Instant
-	Limit   int
-	Version uint64
-	// Until is when their attempts count as lost.
-	Until kv.Instant
+	// Count may be too high after an unknown outcome.
+	Count int
+	// More says that further tasks may be due.
+	More  bool
+	first Task
 }
 
-// Take makes the claim, and returns the tasks that are now Running for the caller alone, even beside an error.
-// Any that it has claimed and cannot read are left until they count as lost.
-func (c Claim) Take(ctx context.Context, store kv.Store) (tasks []Task, _ error) {
-	front := (&Task{State: Running, Time: c.Until, Claim: rand.Uint64()}).front()
-	wanted := kv.QueueRange{From: c.Head.front(), To: at(c.Head.State, c.Now+1), Limit: min(c.Limit, kv.MaxClaim), Prefix: front}
-	count, err := kv.ClaimQueue(ctx, store, kv.Writer{Version: c.Version}, c.Head.Space, c.Head.Slot, wanted)
+// NewClaim claims for a version the first tasks in the slot and state of due, at most limit of them, whose
+// time is not after that of due. Their attempts count as lost from lostAt on.
+func NewClaim(ctx context.Context, store kv.Store, version uint64, due Task, limit int, lostAt kv.Instant) (Claim, error) {
+	first := Task{Space: due.Space, Slot: due.Slot, State: Running, Time: lostAt, Claim: rand.Uint64()}
+	wanted := until(due.State, due.Time)
+	wanted.Limit, wanted.Prefix = limit, first.prefix()
+	count, more, err := kv.ClaimQueue(ctx, store, kv.Writer{Version: version}, due.Space, due.Slot, wanted)
 	if errors.Is(err, outcome.ErrUnknown) {
-		count = wanted.Limit
+		count = limit
 	}
-	if count == 0 {
-		return nil, err
+	return Claim{count, more, first}, err
+}
+
+// Read returns the claimed tasks. After an error, those that it does not return are left until they count as lost.
+func (c Claim) Read(ctx context.Context, store kv.Store) (tasks []Task, _ error) {
+	if c.Count == 0 {
+		return nil, nil
 	}
-	err = walk(ctx, store, &c.Head, kv.QueueRange{From: front, To: front + "\xff", Values: true}, func(t Task) bool {
+	prefix := c.first.prefix()
+	err := walk(ctx, store, &c.first, kv.QueueRange{From: prefix, To: prefix + "\xff", Values: true}, func(t Task) bool {
 		tasks = append(tasks, t)
-		return len(tasks) < count
+		return len(tasks) < c.Count
 	})
 	return tasks, err
 }

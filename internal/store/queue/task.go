@@ -19,7 +19,7 @@ import (
 )
 
 // SpacePrefix and the name of a kind of task make its space.
-const SpacePrefix = "@task/"
+const SpacePrefix = kv.QueuePrefix
 
 // The limits on a task.
 const (
@@ -64,36 +64,36 @@ type Task struct {
 	kv.Record
 }
 
-// at returns the front of the names with a state and a time.
+// at returns the prefix of the names with a state and a time.
 func at(state State, t kv.Instant) string {
 	return string(binary.BigEndian.AppendUint64([]byte{byte(state)}, uint64(t)))
 }
 
 // until returns the range of the tasks in a state whose time is at most t.
 func until(state State, t kv.Instant) kv.QueueRange {
-	return kv.QueueRange{From: at(state, 0), To: at(state, t+1)}
+	return kv.QueueRange{From: string(rune(state)), To: at(state, t+1)}
 }
 
 // never is later than any task's time.
 const never = kv.Instant(1 << 62)
 
-// frontSize is that of a name's slot, state, time and claim.
-const frontSize = 2 + 1 + 8 + 8
+// prefixSize is that of a name's slot, state, time and claim.
+const prefixSize = 2 + 1 + 8 + 8
 
-func (t *Task) front() string {
+func (t *Task) prefix() string {
 	return string(binary.BigEndian.AppendUint64([]byte(at(t.State, t.Time)), t.Claim))
 }
 
 // Key returns the key of t's record.
 func (t *Task) Key() kv.Key {
-	name := field.AppendBytes([]byte(t.front()), t.ID)
+	name := field.AppendBytes([]byte(t.prefix()), t.ID)
 	name = field.AppendUints(name, t.Version, uint64(t.Sent), uint64(t.Attempts))
 	return kv.Pin(t.Space, t.Slot, string(name)+strings.ToValidUTF8(t.Cause[:min(len(t.Cause), maxCause)], ""))
 }
 
 func parse(key kv.Key, record kv.Record) (Task, error) {
 	name := []byte(key.Name)
-	in := field.Read(name[min(len(name), frontSize):])
+	in := field.Read(name[min(len(name), prefixSize):])
 	t := Task{ID: string(in.Bytes()), Version: in.Uint(), Sent: kv.Instant(in.Uint()), Attempts: int(in.Uint()), Cause: string(in.Rest())}
 	if in.Failed() || State(name[2]) < Failed || State(name[2]) > Running {
 		return Task{}, fmt.Errorf("%s has a record named %q, which is no task", key.Space, key.Name)

@@ -84,6 +84,9 @@ func (b *Batch) set(key string, value []byte) {
 	b.rows[key], b.changed = value, append(b.changed, engine.Row{Key: key, Value: value, New: known && old == nil})
 	b.size += len(key) + len(value) + 8
 	b.logChange(key)
+	if value != nil && inQueue(key) {
+		b.lowerFront(key)
+	}
 }
 
 // Swap answers a write, and applies it unless some copy of it has been.

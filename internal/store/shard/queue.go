@@ -8,7 +8,11 @@ func (v *View) readQueue(r *kv.Request) kv.Answer {
 	space := r.Key.Space
 	page := kv.QueuePage{Instant: v.head.instant, Generation: v.generation.number, Began: v.generation.began}
 	page.Next.From.Space = space
-	read := func(slot int) {
+	slots := []int{r.Key.Slot()}
+	if wanted.EverySlot {
+		slots = v.queueSlots(space)
+	}
+	for _, slot := range slots {
 		left, size := wanted.Limit, 0
 		v.walkQueue(space, slot, wanted, func(key kv.Key, s stored) bool {
 			e := kv.Entry{Name: key.Name, Record: kv.Record{Revision: s.revision}}
@@ -20,30 +24,12 @@ func (v *View) readQueue(r *kv.Request) kv.Answer {
 			return left > 0 && size < pageBytes
 		})
 	}
-	if wanted.EverySlot {
-		v.eachQueue(space, wanted.From, read)
-	} else {
-		read(r.Key.Slot())
-	}
 	return kv.Answer{Record: kv.Record{Value: page.Append(nil)}}
-}
-
-// eachQueue visits at least those served slots of a space that have a name at or above from. It seeks once for each.
-func (v *View) eachQueue(space, from string, visit func(slot int)) {
-	for slot := v.settings.owned[0].From; slot < kv.Slots; slot++ {
-		rows := v.scan(recordKey(kv.Pin(space, slot, from)), position(space, kv.Slots, ""), 1)
-		if len(rows) == 0 {
-			return
-		}
-		slot = slotOf(rows[0].Key)
-		if v.serves(slot) {
-			visit(slot)
-		}
-	}
 }
 
 // walkQueue visits the records of a range until visit returns false. It heeds what the batch has done to them, but shows none that it has added.
 func (v *View) walkQueue(space string, slot int, r kv.QueueRange, visit func(kv.Key, stored) bool) {
+	r.From = max(r.From, string(v.stored(frontKey(kv.Pin(space, slot, r.From))).value))
 	for from, to := recordKey(kv.Pin(space, slot, r.From)), recordKey(kv.Pin(space, slot, r.To)); from < to; {
 		rows, size := v.scan(from, to, r.Limit), 0
 		for _, row := range rows {
@@ -66,17 +52,25 @@ func (v *View) walkQueue(space string, slot int, r kv.QueueRange, visit func(kv.
 }
 
 // claimQueue answers kv.StepClaim. The count is the answer's revision, which the client's session remembers.
+// The answer has a value if the claim stopped before the end of its range.
 func (b *Batch) claimQueue(r *kv.Request) (answer kv.Answer) {
 	wanted, _ := kv.ParseQueueRange(r.Value) // The request has been validated.
-	front, size := kv.Pin(r.Key.Space, r.Key.Slot(), wanted.Prefix), 0
-	b.walkQueue(front.Space, front.Slot(), wanted, func(key kv.Key, s stored) bool {
-		if s.intent == nil && len(key.Name) >= len(front.Name) {
-			b.moveRecord(key, kv.Key{Space: key.Space, Name: front.Name + key.Name[len(front.Name):]}, s.value)
+	prefix, size := kv.Pin(r.Key.Space, r.Key.Slot(), wanted.Prefix), 0
+	var passed kv.Key
+	b.walkQueue(prefix.Space, prefix.Slot(), wanted, func(key kv.Key, s stored) bool {
+		if s.intent == nil && len(key.Name) >= len(prefix.Name) {
+			b.moveRecord(key, kv.Key{Space: key.Space, Name: prefix.Name + key.Name[len(prefix.Name):]}, s.value)
 			answer.Revision++
-			size += 2*len(key.Name) + len(s.value)
+			passed, size = key, size+2*len(key.Name)+len(s.value)
 		}
-		return int(answer.Revision) < min(wanted.Limit, kv.MaxClaim) && size < pageBytes
+		if int(answer.Revision) == min(wanted.Limit, kv.MaxClaim) || size >= pageBytes {
+			answer.Value = []byte{1}
+		}
+		return answer.Value == nil
 	})
+	if answer.Revision > 0 {
+		b.raiseFront(passed)
+	}
 	return answer
 }
 

@@ -1,0 +1,68 @@
+package shard
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// Claims delete rows from the start of a queue, and an engine passes each deleted row again in every
+// scan until it has compacted them. At 5,000 claims a second that took tens of milliseconds a scan.
+// So each queue has a record with its front, where scans begin. These records also list a space's queues.
+//
+// Invariant: no record of a queue has a name below the front, unless it is locked. Resolving
+// the lock sets its row again, and setting a row lowers the front.
+
+const (
+	// frontPrefix and the space of some queues make the pinned space of their fronts.
+	frontPrefix = "@front"
+	// A front has only the first frontSize bytes of a name, so that one page holds thousands.
+	frontSize = 16
+)
+
+// frontKey returns the row key of the front of k's queue.
+func frontKey(k kv.Key) string {
+	name := k.Unpinned()
+	return recordKey(kv.Pin(frontPrefix+k.Space, k.Slot(), name[:min(len(name), 1)]))
+}
+
+// inQueue reports whether a row is a record of a queue.
+func inQueue(key string) bool {
+	return len(key) > 2 && strings.HasPrefix(key[2:], kv.QueuePrefix) && key[:1] == recordTag
+}
+
+// lowerFront makes the front of a queue include one of its rows.
+func (b *Batch) lowerFront(row string) {
+	k, err := splitKey(row)
+	b.check(row, err)
+	if front := b.stored(frontKey(k)); front.revision == 0 || k.Unpinned() < string(front.value) {
+		b.setFront(k)
+	}
+}
+
+// raiseFront moves the front to the last record that a claim has passed. The claim did not see what its own batch had added.
+func (b *Batch) raiseFront(passed kv.Key) {
+	b.setFront(passed)
+	for _, row := range b.changed {
+		if inQueue(row.Key) && b.rows[row.Key] != nil {
+			b.lowerFront(row.Key)
+		}
+	}
+}
+
+func (b *Batch) setFront(k kv.Key) {
+	name := k.Unpinned()
+	front := stored{revision: 1, value: []byte(name[:min(len(name), frontSize)])}
+	b.set(frontKey(k), front.encode())
+}
+
+// queueSlots returns the served slots in which a space has ever had a record.
+func (v *View) queueSlots(space string) (slots []int) {
+	for _, row := range v.scan(position(frontPrefix+space, 0, ""), position(frontPrefix+space, kv.Slots, ""), kv.Slots) {
+		if slot := slotOf(row.Key); v.serves(slot) {
+			slots = append(slots, slot)
+		}
+	}
+	return slices.Compact(slots)
+}
