@@ -70,7 +70,7 @@ func (s subject) testRivalClaims(t *testing.T) {
 func (s subject) testLargeClaim(t *testing.T) {
 	value := bytes.Repeat([]byte("x"), queue.MaxArgument)
 	s.enqueue(t, "large", queue.Waiting, 20, value)
-	claimed := claimAll(t, s, "large", 20, kv.MaxClaim)
+	claimed := claimAll(t, s, "large", 20, kv.MaxQueueRange)
 	if len(claimed) != 20 || slices.ContainsFunc(claimed, func(task queue.Task) bool { return !bytes.Equal(task.Value, value) }) {
 		t.Errorf("%d of 20 tasks were claimed, or one is not whole", len(claimed))
 	}

@@ -107,7 +107,7 @@ func (r *Runner) report(err error) {
 
 // claimDue claims the tasks of one shard and state whose time has come. Its slots take turns.
 func (r *Runner) claimDue(ctx context.Context, probe int, state queue.State) {
-	page, err := queue.Heads(ctx, r.Store, r.space(), probe, state)
+	page, err := queue.Heads(ctx, r.Store, r.space(), probe, state, kv.InstantOf(r.Driver.Clock().Now()))
 	r.report(err)
 	now, _ := r.Driver.Clock().Bounds(page.Instant)
 	var queues []queue.Task
@@ -169,7 +169,7 @@ func (r *Runner) takePlaces(ctx context.Context) (taken int) {
 	case <-ctx.Done():
 		return 0
 	}
-	for taken = 1; taken < min(r.Concurrency/2, kv.MaxClaim); taken++ {
+	for taken = 1; taken < min(r.Concurrency/2, kv.MaxQueueRange); taken++ {
 		select {
 		case r.places <- struct{}{}:
 		default:

@@ -16,11 +16,8 @@ import (
 // QueuePrefix begins the name of each space that has queues. It is part of the stored format.
 const QueuePrefix = "@task/"
 
-// The most records that one step reads, and that one claims.
-const (
-	MaxQueueRead = 1024
-	MaxClaim     = 256
-)
+// MaxQueueRange is the highest Limit. Other operations wait for a step, so it must be short.
+const MaxQueueRange = 256
 
 // A QueueRange is the first records of a queue, at most Limit, with From <= name < To. The names leave out the slot.
 type QueueRange struct {
@@ -41,7 +38,7 @@ func (r QueueRange) Append(buf []byte) []byte {
 // ParseQueueRange reverses Append.
 func ParseQueueRange(b []byte) (QueueRange, error) {
 	in := field.Read(b)
-	r := QueueRange{From: string(in.Bytes()), To: string(in.Bytes()), Prefix: string(in.Bytes()), Limit: in.Int(MaxQueueRead)}
+	r := QueueRange{From: string(in.Bytes()), To: string(in.Bytes()), Prefix: string(in.Bytes()), Limit: in.Int(MaxQueueRange)}
 	in.Flags(&r.EverySlot, &r.Values)
 	return r, in.End()
 }

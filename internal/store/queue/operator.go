@@ -47,7 +47,7 @@ func (b Backlog) IsLate() bool { return b.Late() >= time.Minute }
 // AllHeads is Heads for the whole store.
 func AllHeads(ctx context.Context, store kv.Store, space string, state State) (heads []Task, _ error) {
 	for _, probe := range store.Map().Probes() {
-		page, err := Heads(ctx, store, space, probe, state)
+		page, err := Heads(ctx, store, space, probe, state, never)
 		if err != nil {
 			return nil, err
 		}
@@ -137,7 +137,7 @@ func (s Selection) Retry(ctx context.Context, store kv.Store, version uint64) (i
 func (s Selection) apply(ctx context.Context, store kv.Store, change func(Task) (found bool, _ error)) (int, error) {
 	var changed atomic.Int64
 	writes, unfailed := errgroup.WithContext(ctx)
-	writes.SetLimit(kv.MaxClaim)
+	writes.SetLimit(kv.MaxQueueRange)
 	err := s.Each(ctx, store, func(t Task) bool {
 		writes.Go(func() error {
 			found, err := change(t)

@@ -53,9 +53,12 @@ func read(ctx context.Context, store kv.Store, space string, slot int, r kv.Queu
 	return page, nil
 }
 
-// Heads returns, for each slot of the shard that holds probe, the first task in a state, without its argument.
-func Heads(ctx context.Context, store kv.Store, space string, probe int, state State) (Page, error) {
-	return read(ctx, store, space, probe, kv.QueueRange{From: at(state, 0), To: at(state, never), Limit: 1, EverySlot: true})
+// Heads returns, for each slot of the shard that holds probe, the first task in a state if its time is at most last.
+// They have no arguments.
+func Heads(ctx context.Context, store kv.Store, space string, probe int, state State, last kv.Instant) (Page, error) {
+	r := until(state, last)
+	r.Limit, r.EverySlot = 1, true
+	return read(ctx, store, space, probe, r)
 }
 
 // Look returns a page with no tasks, from the shard that holds a slot.
@@ -65,7 +68,7 @@ func Look(ctx context.Context, store kv.Store, slot int) (Page, error) {
 
 // walk visits the tasks of a range of head's slot, until visit returns false.
 func walk(ctx context.Context, store kv.Store, head *Task, r kv.QueueRange, visit func(Task) bool) error {
-	r.Limit = kv.MaxQueueRead
+	r.Limit = kv.MaxQueueRange
 	for {
 		page, err := read(ctx, store, head.Space, head.Slot, r)
 		if len(page.Tasks) == 0 {

@@ -63,7 +63,7 @@ func (b *Batch) claimQueue(r *kv.Request) (answer kv.Answer) {
 			answer.Revision++
 			passed, size = key, size+2*len(key.Name)+len(s.value)
 		}
-		if int(answer.Revision) == min(wanted.Limit, kv.MaxClaim) || size >= pageBytes {
+		if int(answer.Revision) == wanted.Limit || size >= pageBytes {
 			answer.Value = []byte{1}
 		}
 		return answer.Value == nil

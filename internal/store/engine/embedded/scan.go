@@ -49,18 +49,33 @@ func (l layer) scanLane(into *lowestRows, rows rowLog, lane []int32, runs []sort
 		}
 		return more
 	}
+	rests := make([]sortedRun, len(runs))
+	for i, run := range runs {
+		rests[i] = run.narrow(into, rows)
+	}
 	for _, number := range slices.Backward(lane[len(runs)*runLength:]) {
 		add(number)
 	}
-	for _, run := range slices.Backward(runs) {
-		next := sort.Search(len(run), func(i int) bool {
-			key, _ := rows.row(run[i])
-			return string(key) >= into.from
-		})
-		for next < len(run) && add(run[next]) {
-			next++
+	for _, rest := range slices.Backward(rests) {
+		for len(rest) > 0 && add(rest[0]) {
+			rest = rest[1:]
 		}
 	}
+}
+
+// narrow returns the run from the start of a range on, and ends the range where this run alone would fill it.
+// Where keys rise with time, as in a queue, each run would otherwise add rows only for the next older one to displace them.
+func (run sortedRun) narrow(into *lowestRows, rows rowLog) sortedRun {
+	run = run[sort.Search(len(run), func(i int) bool {
+		key, _ := rows.row(run[i])
+		return string(key) >= into.from
+	}):]
+	if len(run) > into.limit {
+		if key, _ := rows.row(run[into.limit]); string(key) < into.to {
+			into.to = string(key)
+		}
+	}
+	return run
 }
 
 // sortedRuns returns those that cover the start of a lane. Scans that meet may sort a run twice, which is harmless.
