@@ -52,7 +52,11 @@ func adviseHeap(size int64) {
 	unused.mu.Lock()
 	defer unused.mu.Unlock()
 	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // The steps are live until it returns, so a collection would free nothing.
-	var steps [][]byte
+	// What else is allocated meanwhile would split the range. So a gap that is too small for a step is left below it.
+	gap := make([]byte, growthStep/2)
+	steps := [][]byte{make([]byte, growthStep/2)}
+	runtime.KeepAlive(gap)
+	runtime.GC()
 	for range size / growthStep {
 		step := make([]byte, growthStep)
 		steps = append(steps, step)
@@ -60,5 +64,16 @@ func adviseHeap(size int64) {
 		unused.steps = append(unused.steps, uintptr(unsafe.Pointer(&step[0])))
 	}
 	slices.Sort(unused.steps)
+	unused.faulted = lastRun(unused.steps)
 	runtime.KeepAlive(steps)
+}
+
+// lastRun returns the index from which steps are adjacent. A large object would skip the pages
+// before that, so if they were prefaulted, the process would hold them as well as its modules.
+func lastRun(steps []uintptr) int {
+	first := max(len(steps)-1, 0)
+	for first > 0 && steps[first-1]+growthStep == steps[first] {
+		first--
+	}
+	return first
 }

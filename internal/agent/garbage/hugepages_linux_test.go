@@ -36,18 +36,46 @@ func resident() (bytes int) {
 	return bytes * os.Getpagesize()
 }
 
-func TestOnlyALargeHeapGetsHugePages(t *testing.T) {
+// hasFreshHeap reports whether the test has a heap that no other has used. If not, it runs the test in a process that has.
+func hasFreshHeap(t *testing.T) bool {
 	const ownProcess = "GARBAGE_TEST_OWN_PROCESS"
 	if !hugePagesNeedAdvice() {
 		t.Skip("this kernel takes no advice on huge pages")
 	}
-	// The heap must be one that no other test has used.
 	if os.Getenv(ownProcess) == "" {
 		cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
 		cmd.Env = append(os.Environ(), ownProcess+"=1")
 		if output, err := cmd.CombinedOutput(); err != nil {
 			t.Fatalf("%v: %s", err, output)
 		}
+		return false
+	}
+	return true
+}
+
+func TestNoPageIsPrefaultedThatALargeObjectWouldSkip(t *testing.T) {
+	if !hasFreshHeap(t) {
+		return
+	}
+	debug.SetMemoryLimit(512 << 20)
+	hole, island := make([]byte, leastHuge*3/4), make([]byte, 2*growthStep)
+	start := uintptr(unsafe.Pointer(&hole[0]))
+	runtime.KeepAlive(hole)
+	debug.FreeOSMemory()
+	Expect(leastHuge)
+	Prefault(t.Context(), leastHuge, func(context.Context, int64) {})
+	pages := make([]byte, leastHuge*3/4/os.Getpagesize())
+	if _, _, errno := unix.Syscall(unix.SYS_MINCORE, start, leastHuge*3/4, uintptr(unsafe.Pointer(&pages[0]))); errno != 0 {
+		t.Fatal(errno)
+	}
+	if present := bytes.Count(pages, []byte{1}); present > len(pages)/2 {
+		t.Errorf("%d of the %d pages of a hole that is too small for the heap are resident", present, len(pages))
+	}
+	runtime.KeepAlive(island)
+}
+
+func TestOnlyALargeHeapGetsHugePages(t *testing.T) {
+	if !hasFreshHeap(t) {
 		return
 	}
 	debug.SetMemoryLimit(512 << 20)

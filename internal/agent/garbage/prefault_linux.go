@@ -14,7 +14,7 @@ var unused struct {
 	mu sync.Mutex
 	// steps holds the address of each growthStep, in order. It is empty if the heap is too small to advise.
 	steps []uintptr
-	// faulted counts the steps that Prefault has done.
+	// faulted counts the steps that Prefault has done, or must leave out.
 	faulted int
 }
 
