@@ -7,6 +7,8 @@
 // A message then waits for half an interval, which is little beside the queues of so busy
 // a machine. Callers that wait for each answer cannot be starved, since batching ends
 // when it leaves the CPU idle or the messages few.
+//
+// A process with many messages but little work also gives up its spare processors, without batching.
 package batchpoll
 
 import (
@@ -24,21 +26,28 @@ import (
 
 const (
 	reviewEvery = 100 * time.Millisecond
-	// Reviews begin at manyReads in that time, and end below fewReads, with which a poll
+	// Reviews begin at someReads in that time, and end below half as many.
+	someReads = 40
+	// Batching begins at manyReads, and ends below half as many, with which a poll
 	// gathers too few to pay. Batching itself makes reads fewer.
-	manyReads, fewReads = 100, 50
+	manyReads = 100
 )
 
 var (
 	reads atomic.Uint64
-	// readsSignal is woken after each manyReads, so that an idle process needs no timer.
+	// readsSignal is woken after each someReads, so that an idle process needs no timer.
 	readsSignal = make(chan struct{}, 1)
+	longWorks   longWorkMeter
 )
 
 // NoteRead counts a read from a socket.
 func NoteRead() {
-	if reads.Add(1)%manyReads == 0 {
+	read := reads.Add(1)
+	if read%someReads == 0 {
 		sleep.Wake(readsSignal)
+	}
+	if longWorks.on.Load() {
+		longWorks.note(read)
 	}
 }
 
@@ -52,8 +61,9 @@ func Run(ctx context.Context) {
 		return
 	}
 	defer m.close()
-	for whileBusy(ctx, m); awaitBusy(ctx); {
-		whileBusy(ctx, m)
+	single := whileBusy(ctx, m, singleMode{})
+	for awaitBusy(ctx) {
+		single = whileBusy(ctx, m, single)
 	}
 }
 
@@ -71,28 +81,47 @@ func awaitBusy(ctx context.Context) bool {
 	}
 }
 
-// whileBusy reviews the pollMode until reads have become few.
-func whileBusy(ctx context.Context, m *poller) {
+// whileBusy reviews both modes until reads have become few, and returns what it has learnt of the second.
+func whileBusy(ctx context.Context, m *poller, single singleMode) singleMode {
 	defer processor.Confine(0)
+	defer longWorks.turn(false)
 	var c pollMode
-	for ticks := cores.Read(); ctx.Err() == nil; {
+	var ticks cores.Ticks
+	for ctx.Err() == nil {
 		began, readsBefore, usedBefore := time.Now(), reads.Load(), clock.ProcessCPU()
 		var rested time.Duration
-		if processor.Confine(c.processors) {
+		processors := c.processors
+		if processors == 0 && single.on {
+			processors = 1
+		}
+		confined := processor.Confine(processors)
+		longWorks.turn(confined && c.processors == 0)
+		if confined && c.processors > 0 {
 			rested = c.pollUntil(m, began.Add(reviewEvery))
 		} else {
 			c.processors = 0
 			sleep.For(ctx, reviewEvery)
 		}
-		took, now := float64(time.Since(began)), cores.Read()
-		if float64(reads.Load()-readsBefore) < fewReads*took/float64(reviewEvery) {
-			return
-		}
-		c, ticks = c.next(observation{
-			cores: now.Cores, idle: now.IdleSince(ticks), allowed: processor.Allowed(),
+		took := float64(time.Since(began))
+		seen := observation{
+			allowed: processor.Allowed(), longWork: longWorks.take(),
 			used: float64(clock.ProcessCPU()-usedBefore) / took, rested: float64(rested) / took,
-		}), now
+		}
+		single = single.next(seen)
+		switch made := float64(reads.Load()-readsBefore) * float64(reviewEvery) / took; {
+		case made < someReads/2:
+			return single
+		case made < manyReads/2 || made < manyReads && ticks.All == 0:
+			c, ticks = pollMode{}, cores.Ticks{}
+		case ticks.All == 0:
+			ticks = cores.Read()
+		default:
+			now := cores.Read()
+			seen.cores, seen.idle = now.Cores, now.IdleSince(ticks)
+			c, ticks = c.next(seen), now
+		}
 	}
+	return single
 }
 
 // pollUntil polls at intervals on every processor, and returns how long they rested in all.

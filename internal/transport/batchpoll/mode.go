@@ -43,6 +43,8 @@ type observation struct {
 	// and rested how many of its processors were waiting for their next poll.
 	allowed      int
 	used, rested float64
+	// longWork is known only while the process has a single processor.
+	longWork time.Duration
 }
 
 func (c pollMode) next(r observation) pollMode {

@@ -60,7 +60,35 @@ func passMessages(t *testing.T, c pollMode) {
 func TestRoundsEndWhenReadsAreFew(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	if whileBusy(ctx, machineWith(t, 1)); ctx.Err() != nil {
+	if whileBusy(ctx, machineWith(t, 1), singleMode{}); ctx.Err() != nil {
 		t.Error("a process with no reads is still taken to be busy")
+	}
+}
+
+func TestAProcessGivesUpItsSpareProcessorsOnlyWhileItReads(t *testing.T) {
+	m, ended := machineWith(t, 2), make(chan struct{})
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() {
+		defer close(ended)
+		var single singleMode
+		for ctx.Err() == nil {
+			single = whileBusy(t.Context(), m, single)
+		}
+	}()
+	// These reads are too few for batching.
+	began, made := time.Now(), 0
+	for runtime.GOMAXPROCS(0) != 1 && time.Since(began) < time.Minute {
+		for ; made < int(someReads*time.Since(began)/reviewEvery); made++ {
+			NoteRead()
+		}
+		time.Sleep(time.Millisecond)
+	}
+	if time.Since(began) >= time.Minute {
+		t.Error("the process kept its spare processor")
+	}
+	cancel()
+	<-ended
+	if got := runtime.GOMAXPROCS(0); got != 2 {
+		t.Errorf("it has %d processors after its last read", got)
 	}
 }

@@ -1,0 +1,85 @@
+package batchpoll
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/clock"
+)
+
+// Whenever a reader hands a message to another goroutine, Go wakes a spare processor, which finds nothing
+// to do. That costs more than a small call. So a process whose work is light, and comes in short pieces,
+// keeps a single processor. It takes the others back within a review of when either ceases to be true.
+const (
+	// It begins below a mean use of singleBelow cores. It ends above singleUpTo, or burstUse in any one review.
+	singleBelow, singleUpTo, burstUse = 0.55, 0.6, 0.85
+	useSmoothing                      = 0.1
+	// A piece of work is long if no socket is read for longWork. Such work may take
+	// longShare of the time, and mostLongWork at once.
+	longWork, mostLongWork = 4 * time.Millisecond, 30 * time.Millisecond
+	longShare              = 0.005
+	// Each end doubles the reviews that must pass before the next try, within these bounds.
+	// A try that has lasted for goodTry reviews starts them afresh.
+	shortestWait, longestWait, goodTry = 10, 1200, 400
+)
+
+// singleMode says whether a process keeps a single processor while it does not batch.
+type singleMode struct {
+	on bool
+	// used is the mean number of cores in use.
+	used float64
+	// excess is by how much long work has gone over its share.
+	excess time.Duration
+	// age counts the reviews since on last changed, and wait is how many must pass before it is set.
+	age, wait int
+}
+
+func (s singleMode) next(r observation) singleMode {
+	s.age++
+	s.used += useSmoothing * (r.used - s.used)
+	s.excess = max(s.excess+r.longWork-time.Duration(longShare*float64(reviewEvery)), 0)
+	switch {
+	case !s.on && r.allowed > 1 && s.age >= max(s.wait, shortestWait) && max(s.used, r.used) < singleBelow:
+		s.on, s.age = true, 0
+	case s.on && (s.used > singleUpTo || r.used > burstUse || s.excess > mostLongWork):
+		s.on, s.age, s.excess = false, 0, 0
+		s.wait = min(2*max(s.wait, shortestWait), longestWait)
+	case s.on && s.age >= goodTry:
+		s.wait = 0
+	}
+	return s
+}
+
+var epoch = time.Now()
+
+// longWorkMeter adds up the long pieces of work of a process that has one processor. A gap between
+// two reads counts only as far as the process used the CPU, so neither a lull nor a stall of the host does.
+type longWorkMeter struct {
+	on atomic.Bool
+	// These are time.Durations.
+	lastRead, lastCPU, total atomic.Int64
+}
+
+// note is told the number of each read.
+func (m *longWorkMeter) note(read uint64) {
+	const readsPerSample = 8 // The CPU's clock takes a system call.
+	now := int64(time.Since(epoch))
+	gap := now - m.lastRead.Swap(now)
+	if gap < int64(longWork) && read%readsPerSample != 0 {
+		return
+	}
+	cpu := int64(clock.ProcessCPU())
+	if work := min(gap, cpu-m.lastCPU.Swap(cpu)); work >= int64(longWork) {
+		m.total.Add(work)
+	}
+}
+
+func (m *longWorkMeter) turn(on bool) {
+	if on && !m.on.Load() {
+		m.lastRead.Store(int64(time.Since(epoch)))
+		m.lastCPU.Store(int64(clock.ProcessCPU()))
+	}
+	m.on.Store(on)
+}
+
+func (m *longWorkMeter) take() time.Duration { return time.Duration(m.total.Swap(0)) }
