@@ -47,7 +47,7 @@ func queueingReplica(t *testing.T, machine string, slow *atomic.Value) control.P
 		return func(ctx context.Context, _ uint16, _, _ []byte) ([]byte, error) {
 			if began := time.Now(); slow.Load() == "store" {
 				time.Sleep(300 * time.Millisecond)
-				rpc.NoteQueuedSince(ctx, began)
+				rpc.NoteQueued(ctx, time.Since(began))
 			}
 			return []byte(machine), nil
 		}

@@ -38,9 +38,6 @@ func NoteQueued(ctx context.Context, d time.Duration) {
 	}
 }
 
-// NoteQueuedSince is NoteQueued for a wait that ends now, such as in a deferred call.
-func NoteQueuedSince(ctx context.Context, began time.Time) { NoteQueued(ctx, time.Since(began)) }
-
 // QueueAs returns ctx, or one derived from it, whose waits in queues count as those of a handler's context.
 func QueueAs(ctx, handler context.Context) context.Context {
 	if k := handler.Value(servedKey{}); k != nil && ctx.Value(servedKey{}) == nil {
