@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime/pprof"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -175,7 +176,9 @@ func (s *shard) startServer(o orders, listener *net.TCPListener, cpus string) er
 	}
 	encoded, _ := json.Marshal(o) // Strings and bytes always encode.
 	cmd.Stdin, cmd.Stderr, cmd.ExtraFiles = bytes.NewReader(encoded), os.Stderr, []*os.File{socket}
-	cmd.Env, cmd.SysProcAttr = append(os.Environ(), serverEnv+"=1"), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	// The allocator is set as in the systemd unit, unless the caller has set it.
+	cmd.Env = slices.Concat([]string{"MALLOC_ARENA_MAX=1"}, os.Environ(), []string{serverEnv + "=1"})
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := cmd.Start(); err != nil {
 		return err
 	}
