@@ -2,7 +2,9 @@ package manager_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/replica"
@@ -113,5 +115,32 @@ func TestStatusAdvisesOnlyToRepeatAnInterruptedRestore(t *testing.T) {
 		_, err = c.ResetShards(t.Context())
 		c.ok(err)
 		c.eventually("the store has no problem", func() bool { return c.status().Store.Problem() == "" })
+	})
+}
+
+func TestOneResetMendsAMoveThatHasLostOneOfItsGivers(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c := startCluster(t, 1, 2, shortLease)
+		lost, stop := c.addStore()
+		c.addStore()
+		c.deploy("b1", build(2, ""))
+		// The other giver needs a commit to drop each of these spaces, so it is still at work during the reset.
+		client, slot := c.storeClient(), kv.Unlisted(3).Spans(2)[1].From
+		for i := range 100 {
+			_, _, err := client.Swap(t.Context(), kv.Write{Key: kv.Pin(fmt.Sprint("@", i), slot, "k")})
+			c.ok(err)
+		}
+		taker, added := []string{c.freeAddress()}, make(chan error)
+		c.startStore(taker[0])
+		go func() { added <- c.AddShard(t.Context(), taker) }()
+		for !client.Inspect(t.Context(), taker).Answered() {
+			time.Sleep(time.Millisecond)
+		}
+		stop()
+		c.startStore(lost)
+		_, err := c.ResetShards(t.Context())
+		c.ok(err)
+		<-added // It may have met the loss.
+		c.ok(c.AddShard(t.Context(), taker))
 	})
 }

@@ -58,6 +58,9 @@ func (s *stores) reset(ctx context.Context) (names []string, _ error) {
 		left := slices.DeleteFunc(topology.Map.Present(), func(i int) bool {
 			return mended[i] || !topology.Shards[i].Held && !slices.Contains(topology.Damaged(), i)
 		})
+		if len(left) == 0 && generation.Number != 0 {
+			return names, s.claimLostSlots(ctx, topology, generation)
+		}
 		if len(left) == 0 {
 			return names, nil
 		}
@@ -73,6 +76,16 @@ func (s *stores) reset(ctx context.Context) (names []string, _ error) {
 		}
 		names = append(names, topology.Name(i))
 	}
+}
+
+// claimLostSlots gives each taker the slots that a lost giver owed it. While other givers are at work, it does not show as damaged.
+func (s *stores) claimLostSlots(ctx context.Context, topology *kv.Topology, generation kv.Generation) (err error) {
+	for i, in := range topology.Shards {
+		if in.Lacking && err == nil {
+			err = s.resetShard(ctx, topology, i, generation)
+		}
+	}
+	return err
 }
 
 func (s *stores) resetShard(ctx context.Context, topology *kv.Topology, shard int, generation kv.Generation) error {

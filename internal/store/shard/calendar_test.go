@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -143,5 +144,25 @@ func TestANewLeaderDoesNotStartTheSevenDaysAgain(t *testing.T) {
 	d.run(func(b *Batch) { b.SetWallClock(0) }) // It has yet to ask the other servers for the time.
 	if days := d.daysKept("k"); days != 2 {
 		t.Errorf("it was kept for %d more days", days)
+	}
+}
+
+// A chore of many records reads them with a scan, which does not show the writes of its own batch.
+func TestAChoreLeavesARecordThatItsBatchHasJustWritten(t *testing.T) {
+	t.Parallel()
+	d := newDated(t)
+	for i := range 2 * scannedKeys {
+		d.write(fmt.Sprint(i))
+	}
+	page := NewView(d.table, nil).Page(kv.Listing{From: kv.Key{Space: "s"}}, kv.Slots)
+	chore, raced := kv.Chore{Page: kv.Page{Next: kv.Listing{From: page.Next.From}}}, page.Key(page.Entries[7])
+	d.run(func(b *Batch) {
+		b.Swap(&kv.Request{Ticket: kv.Ticket{Client: kv.Slots}, Write: kv.Write{Key: raced, Always: true, Value: []byte("later")}})
+		if left, _ := b.Tend(&chore, page.Entries); len(left) != 1 || left[0].Name != raced.Name {
+			t.Errorf("it left %v", left)
+		}
+	})
+	if got := d.get(raced); string(got.Value) != "later" {
+		t.Errorf("the record reads as %+v", got)
 	}
 }
