@@ -24,7 +24,11 @@ var seed = maphash.MakeSeed()
 // no pointers, and so costs the collector nothing.
 type generation struct {
 	rowLog
-	bytes  int
+	// bytes is the size of its rows, of which undoneBytes are of those that came and went.
+	bytes, undoneBytes int
+	// room is how many buckets the index takes once it has outgrown fewBuckets.
+	room int
+
 	newest []int32                          // the last version in each bucket
 	lanes  [256][]int32                     // the versions by the first byte of their keys
 	sorted [256]atomic.Pointer[[]sortedRun] // for each lane
@@ -48,7 +52,7 @@ type version struct {
 }
 
 func newGeneration() *generation {
-	g := &generation{rowLog: rowLog{versions: make([]version, 1)}}
+	g := &generation{rowLog: rowLog{versions: make([]version, 1)}, room: manyBuckets}
 	g.index(fewBuckets)
 	return g
 }
@@ -83,7 +87,7 @@ func (g *generation) add(rows, newRows []byte, dropped keyRange) error {
 			return field.ErrMalformed
 		}
 		if len(g.versions) == fewBuckets {
-			g.index(manyBuckets)
+			g.index(g.room)
 		}
 		g.lanes[key[0]] = append(g.lanes[key[0]], int32(len(g.versions)))
 		hash := uint32(maphash.Bytes(seed, key))
@@ -117,7 +121,7 @@ func (g *generation) find(key []byte, limit int32) int32 {
 
 // batchSize is the most that write adds to a batch, with room for a stamp and a checkpoint.
 func (g *generation) batchSize() int {
-	size := 4<<10 + g.bytes + len(g.versions)
+	size := 4<<10 + g.bytes - g.undoneBytes + len(g.versions)
 	for _, drop := range g.drops {
 		size += len(drop.from) + len(drop.to) + 8
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/bits"
 	"math/rand/v2"
 	"sync"
 
@@ -110,7 +111,7 @@ func (m *machine) Apply(_ *pebble.Batch, index uint64, encoded []byte) (any, err
 func (m *machine) Full() bool {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return m.young.bytes >= m.capacity
+	return m.young.weight() >= m.capacity
 }
 
 // restRatio is how long storing the sealed generation may rest for each unit of work. It
@@ -118,7 +119,7 @@ func (m *machine) Full() bool {
 func (m *machine) restRatio() float64 {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return longestRest * max(1-4*float64(m.young.bytes)/float64(m.capacity), 0)
+	return longestRest * max(1-4*float64(m.young.weight())/float64(m.capacity), 0)
 }
 
 // Seal implements replica.Buffer.
@@ -127,6 +128,7 @@ func (m *machine) Seal() (write func(*pebble.Batch) error, stored func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	sealed, stamp := m.young, m.stamp
+	next.room = max(next.room, 1<<bits.Len(uint(len(sealed.versions))))
 	m.young, m.sealed, m.whole = next, sealed, 0
 	write = func(batch *pebble.Batch) error {
 		var rester pace.Rester

@@ -28,7 +28,7 @@ func isMarked(marks []byte, i int) bool { return i/8 < len(marks) && marks[i/8]&
 // undo follows the deletion of key, which is the last version. If the row was created in g, it marks the versions since
 // then as having no effect: older generations and the database have no such row, or one that a drop of g deletes.
 func (g *generation) undo(key []byte) {
-	last := int32(len(g.versions) - 1)
+	last, size := int32(len(g.versions)-1), len(key)
 	life, created := append(make([]int32, 0, 8), last), g.versions[last].isNew
 	for number := g.versions[last].older; number != 0; number = g.versions[number].older {
 		v := &g.versions[number]
@@ -44,13 +44,19 @@ func (g *generation) undo(key []byte) {
 			break
 		}
 		life, created = append(life, number), v.isNew
+		size += len(key) + len(value)
 	}
 	if created {
+		g.undoneBytes += size
 		for _, number := range life {
 			atomic.StoreInt32(&g.versions[number].undoneAt, last)
 		}
 	}
 }
+
+// weight is how much of its capacity g has used. The cost of compactions follows the number of
+// generations, so rows that came and went do not count, as long as they are under two thirds of all.
+func (g *generation) weight() int { return max(g.bytes-g.undoneBytes, g.bytes/3) }
 
 // undone reports whether a version has no effect on the state below limit.
 func (g *rowLog) undone(number, limit int32) bool {
