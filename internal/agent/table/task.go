@@ -74,11 +74,7 @@ func (o *operation) send(ctx context.Context, d *Declaration, argument any, how 
 		return kv.Enqueue(ctx, store, o.writer(), t.Key(), value)
 	}
 	t.Slot = store.Map().HomeSlot(o.txn.Slot()) // The write that commits then also resolves the task's lock.
-	w := kv.Write{Key: t.Key(), Always: true, Value: value}
-	return o.txn.StartWith(o.writer(), kv.Rider{Kind: kv.StepSwap, Write: w}, func(op *txn.Op) error {
-		_, _, err := op.Swap(w)
-		return err
-	})
+	return o.txn.Overwrite(o.writer(), t.Key(), value)
 }
 
 func (d *Declaration) encodeArgument(s *Session, argument any) ([]byte, error) {

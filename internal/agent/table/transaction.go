@@ -135,11 +135,7 @@ func (o *operation) deleteInTxn(d *Declaration, key string) error {
 	if session := o.Session; len(d.indexes) > 0 {
 		return o.txn.Start(o.writer(), d.key(key), func(op *txn.Op) error { return session.editInTxn(op, d, key, kv.Record{}, true, remove) })
 	}
-	deletion := kv.Write{Key: d.key(key), Always: true, Delete: true}
-	return o.txn.StartWith(o.writer(), kv.Rider{Kind: kv.StepSwap, Write: deletion}, func(op *txn.Op) error {
-		_, _, err := op.Swap(deletion)
-		return err
-	})
+	return o.txn.Overwrite(o.writer(), d.key(key), nil)
 }
 
 // optimisticTries is how many guesses may be wrong before an edit locks its record and then reads it.

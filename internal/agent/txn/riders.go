@@ -33,6 +33,15 @@ func (s *Scope) StartWith(by kv.Writer, first kv.Rider, run func(*Op) error) err
 	return nil
 }
 
+// Overwrite is StartWith for a write or a deletion that does not depend on the record.
+func (s *Scope) Overwrite(by kv.Writer, key kv.Key, value []byte) error {
+	w := kv.Write{Key: key, Always: true, Value: value, Delete: value == nil}
+	return s.StartWith(by, kv.Rider{Kind: kv.StepSwap, Write: w}, func(op *Op) error {
+		_, _, err := op.Swap(w)
+		return err
+	})
+}
+
 type unsentWrite struct {
 	op    *Op
 	first kv.Rider

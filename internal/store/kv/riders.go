@@ -69,12 +69,13 @@ func Carry(ctx context.Context, s Store, w Write, step Step) ([]Answer, error) {
 }
 
 func (s *Step) validateRiders() error {
+	var step Step
 	for i := range s.Riders {
 		r := &s.Riders[i]
 		if !s.Kind.Rides() || !r.Kind.Rides() || i == MaxRiders || len(r.Value) > MaxRiderBytes {
 			return fmt.Errorf("%w: only a write can have riders, which are at most %d small writes", ErrInvalid, MaxRiders)
 		}
-		step := r.Step(s.Txn)
+		step = r.Step(s.Txn)
 		if err := step.validate(&r.Write); err != nil {
 			return err
 		}

@@ -12,10 +12,11 @@ func (b *Batch) carry(r *kv.Request) (whole kv.Answer) {
 		return first
 	}
 	report(&whole, 0, first)
+	var step kv.Step
 	for i := range r.Step.Riders {
 		rider, answer := &r.Step.Riders[i], kv.Answer{Status: kv.Blocked}
 		if b.serves(rider.Key.Slot()) && b.Room() && (b.Reserved == nil || !b.Reserved(rider.Key)) {
-			step := rider.Step(r.Step.Txn)
+			step = rider.Step(r.Step.Txn)
 			answer = b.lockAndWrite(&kv.Request{Write: rider.Write, Step: &step})
 		}
 		report(&whole, 1+i, answer)
