@@ -28,6 +28,9 @@ func (l *Ledger) Commit(a *Attempt, decision []byte, version uint64, answer []by
 	d.Version, d.Writes = version, []kv.Write{a.next()}
 	ctx := l.newWriteContext(&l.life, storeRetryTimeout)
 	defer ctx.finish()
+	if a.answerPosted && l.readDecision(ctx, a) == nil {
+		return nil // Only the receipt was late, as all are when a shard stalls.
+	}
 	switch err := a.txn.Commit(ctx, l.store, d); {
 	case err == nil:
 		return nil
@@ -45,11 +48,19 @@ func (l *Ledger) Commit(a *Attempt, decision []byte, version uint64, answer []by
 func (l *Ledger) Recall(a *Attempt) (aborted bool) {
 	ctx := l.newWriteContext(&l.life, storeRetryTimeout)
 	defer ctx.finish()
-	r, err := l.store.Get(ctx, a.key)
-	if err != nil || !errors.Is(a.commitError(r, outcome.ErrUnknown), outcome.ErrAborted) {
+	if !errors.Is(l.readDecision(ctx, a), outcome.ErrAborted) {
 		return false
 	}
 	return errors.Is(l.learnDecision(ctx, a, outcome.ErrUnknown), outcome.ErrAborted)
+}
+
+// readDecision is commitError for the record as it is now. An error is final only once the transaction has ended.
+func (l *Ledger) readDecision(ctx context.Context, a *Attempt) error {
+	r, err := l.store.Get(ctx, a.key)
+	if err != nil {
+		return outcome.ErrUnknown
+	}
+	return a.commitError(r, outcome.ErrUnknown)
 }
 
 // learnDecision finds out what became of a commit whose outcome was unknown. Once it has aborted the transaction, the record is final.
