@@ -3,10 +3,13 @@
 package scenario
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -105,8 +108,16 @@ func TestAtomicTasksTakeEffectOnceThroughKillsMovesAndRollouts(t *testing.T) {
 
 func TestAnOperatorRetriesAndDropsTasksThatGaveUp(t *testing.T) {
 	t.Parallel()
-	r := newErrands(t, local.Options{Machines: 1})
+	database := postgres(t)
+	r := newErrands(t, local.Options{Machines: 1, Postgres: []string{database.URL(database.Address)}, PostgresNoFailover: true})
 	r.giveUp(11, 12, 13)
+	response, err := client.Get("http://" + r.Managers[0].Metrics + "/metrics")
+	must.Pass(t, err)
+	defer response.Body.Close()
+	page := must.Have(io.ReadAll(response.Body))(t)
+	if !regexp.MustCompile(`placewell_tasks\{.*state="failed".*\} 3\n`).Match(page) || !bytes.Contains(page, []byte("placewell_task_late_seconds{")) {
+		t.Errorf("the metrics are:\n%s", page)
+	}
 	r.prints("placewell task list "+plainTask, "status")
 	r.prints("the printer is on fire", "task", "list", plainTask)
 	var listed []struct {
@@ -118,7 +129,7 @@ func TestAnOperatorRetriesAndDropsTasksThatGaveUp(t *testing.T) {
 	for _, task := range listed {
 		ids[task.Argument] = task.ID
 	}
-	_, err := local.Operate(t.Context(), r.binary("placewell"), strings.Replace(r.Credential(), "admin.json", "viewer.json", 1), "task", "drop", plainTask, "--all")
+	_, err = local.Operate(t.Context(), r.binary("placewell"), strings.Replace(r.Credential(), "admin.json", "viewer.json", 1), "task", "drop", plainTask, "--all")
 	r.says(err, "read-only")
 	r.says(r.try("task", "drop", plainTask), "--all")
 	r.says(r.try("task", "drop", "worker.Plane", "--all"), "no version has had")

@@ -52,6 +52,7 @@ func (a *Agent) attemptTask(ctx context.Context, e *versionState, m *method, kin
 		f.scope.metadata = &metadata{values: map[string]string{attemptKey: t.ID + " " + strconv.Itoa(t.Attempts+1)}}
 		setID(&f.scope.request.failures, t.ID)
 		body := func(ctx context.Context) error {
+			started = true
 			_, err := m.binding.(*decl.Bound[[]byte, struct{}]).Run(ctx, replica.Value, t.Value)
 			return err
 		}
@@ -69,5 +70,5 @@ func (a *Agent) attemptTask(ctx context.Context, e *versionState, m *method, kin
 	}()
 	refusal := <-done
 	a.recordCall(served, end)
-	return served != nil, a.config.Settings.Hide(errors.Join(refusal, end.err))
+	return started, a.config.Settings.Hide(errors.Join(refusal, end.err))
 }

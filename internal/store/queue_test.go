@@ -120,3 +120,27 @@ func (s subject) testOperator(t *testing.T) {
 	}
 	expect(queue.Backlog{Due: 10, Waiting: 7})
 }
+
+// Another cluster's backup has versions that mean nothing here, so the date must tell. A shard that is added later must know it too.
+func TestTasksFromBeforeAGenerationAreRestoredOnEveryShard(t *testing.T) {
+	t.Parallel()
+	ctx, c := t.Context(), newCluster(t)
+	c.addShard(1, "")
+	begin := func(number uint64, began kv.Instant) {
+		next := kv.Generation{Number: number, Began: began, Map: c.manager.Map()}
+		must.Pass(t, c.manager.Begin(ctx, next, next.Map.Present(), func(int) bool { return true }))
+	}
+	begin(3, 1000)
+	c.addShard(1, "")
+	store := c.store()
+	look := func() *queue.Page { return new(must.Have(queue.Look(ctx, store, kv.Slots-1))(t)) }
+	if page := look(); !page.Restored(&queue.Task{Version: 9, Sent: 999}) || page.Restored(&queue.Task{Version: 4, Sent: 1001}) {
+		t.Errorf("the new shard misjudges tasks by %+v", page)
+	}
+	must.Pass(t, queue.Resume(ctx, store))
+	resumed := must.Have(look().Resumed(ctx, store))(t)
+	begin(5, 2000)
+	if again := must.Have(look().Resumed(ctx, store))(t); !resumed || again {
+		t.Errorf("resumed is %v, and %v in the next generation", resumed, again)
+	}
+}

@@ -12,6 +12,7 @@ func TestTaskMutants(t *testing.T) {
 	for name, m := range map[string]struct{ file, right, wrong string }{
 		"a commit needs no claim":    {"../agent/table/task.go", "if old == nil {", "if false {"},
 		"a lost attempt is repeated": {"../agent/task/attempt.go", "case a.lost:", "case false:"},
+		"a front is never lowered":   {"shard/front.go", " || k.Unpinned() < string(front.value)", ""},
 		"a task starts early":        {"queue/clock.go", "return min(own, shard),", "return min(own, shard) + 1e6,"},
 	} {
 		t.Run(name, func(t *testing.T) {
