@@ -40,9 +40,14 @@ func TestADryRunShowsTheEarlierBinaryItsSettings(t *testing.T) {
 			_, err := c.Rollback(t.Context(), d, nil)
 			return err
 		}
-		c.deploy("#!/bin/sh\n"+acceptUnless("soon")+"echo 'limit must be a number'\nexit 1\n", build(1, "m.limit = 5"))
-		c.deploy("#!/bin/sh\n"+acceptUnless("never"), build(1, "m.limit = 'later'"))
-		c.deploy("b3", build(1, "m.limit = 'soon'"))
+		limited := func(config string) admin.Deploy {
+			d := build(1, config)
+			d.Release.Program.Settings = []string{"m.limit"}
+			return d
+		}
+		c.deploy("#!/bin/sh\n"+acceptUnless("soon")+"echo 'limit must be a number'\nexit 1\n", limited("m.limit = 5"))
+		c.deploy("#!/bin/sh\n"+acceptUnless("never"), limited("m.limit = 'later'"))
+		c.deploy("b3", limited("m.limit = 'soon'"))
 		c.puppets[0].stop()
 		c.eventually("no node can be asked", func() bool { return strings.Contains(fmt.Sprint(dryRun(admin.Deploy{})), "no node is up") })
 		c.addProber()

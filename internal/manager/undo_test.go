@@ -73,7 +73,9 @@ func TestAChangeThatWasExpectedDoesNotCountAgainstTheKeptSettings(t *testing.T) 
 		c := startCluster(t, 1, 3, shortLease)
 		twoRoutes := func(config string) admin.Deploy {
 			d := judgedWithSettings(config)
-			d.Release.Program = build(2*chainLength, config).Release.Program
+			program := build(2*chainLength, config).Release.Program
+			program.Settings = d.Release.Program.Settings
+			d.Release.Program = program
 			return d
 		}
 		c.deploy("b1", twoRoutes("m.key = 'old'"))

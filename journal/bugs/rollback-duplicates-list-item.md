@@ -8,3 +8,4 @@
   Otherwise the rollback is refused.
 - **Cost:** More such rollbacks need `--with-settings`.
 - **Test:** `TestARollbackDoesNotGuessWhichItemIsWhich` failed before the fix.
+- **Superseded:** A rollback no longer merges two files, so it refuses wherever it would need values from both.

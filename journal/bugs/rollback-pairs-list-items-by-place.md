@@ -9,3 +9,4 @@
 - **Cost:** That rollback needs `--with-settings`, or a deploy of the earlier binary with a file. The runtime's own rollback is not affected.
 - **Test:** `TestARollbackGivesNoItemAnothersSetting` and `TestARollbackKeepsASettingWithADotInItsName` failed before the fix. The row "in a list" of the older
   test asked for pairing by place, and now has items that agree.
+- **Superseded:** A rollback no longer merges two files, so it refuses wherever it would need values from both.

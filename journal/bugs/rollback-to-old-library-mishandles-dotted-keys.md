@@ -9,3 +9,4 @@
 - **Cost:** A few more such rollbacks need `--with-settings`.
 - **Test:** New rows of `TestARollbackCarriesTheSettingsThatItsBinaryKnows` and `TestSettingsWithinATableAreAskedAboutToo`,
   `TestARollbackTakesNoEntrysSettingFromAKeyInAnotherCase` and `TestAServingBinaryMustKnowTheEntriesOfAModuleThatTakesAMap`.
+- **Superseded:** A rollback no longer merges two files, so it refuses wherever it would need values from both.

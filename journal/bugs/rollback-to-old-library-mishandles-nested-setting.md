@@ -7,3 +7,4 @@
   counts as not having answered.
 - **Cost:** In that last case the rollback needs `--with-settings`.
 - **Test:** `TestSettingsWithinATableAreAskedAboutToo` failed before the fix. The older test now expects the binary's own settings in the answer too.
+- **Superseded:** A rollback no longer merges two files, so it refuses wherever it would need values from both.

@@ -7,4 +7,5 @@
 - **Fix:** Either binary's word that a setting is a map is enough. If a serving binary of v0.5.0 rejects a part of a table within a setting, the rollback is
   refused. The earlier binary's answer always counts.
 - **Cost:** More such rollbacks need `--with-settings`.
-- **Test:** `TestARollbackToABinaryThatListsNothingInventsNoEntrysSetting` failed before the fix. `TestSettingsWithinATableAreAskedAboutToo` has a new row.
+- **Test:** `TestARollbackInventsNoEntrysSetting` failed before the fix. `TestSettingsWithinATableAreAskedAboutToo` has a new row.
+- **Superseded:** A rollback no longer merges two files, so it refuses wherever it would need values from both.

@@ -23,9 +23,10 @@ func TestARollbackDoesNotGuessWhichItemIsWhich(t *testing.T) {
 	}
 }
 
-func TestARollbackToABinaryThatListsNothingInventsNoEntrysSetting(t *testing.T) {
+func TestARollbackInventsNoEntrysSetting(t *testing.T) {
 	serving := &control.Release{Config: []byte("m.p.fresh.name = 'b'"), Program: control.Program{Settings: []string{"m.p.*.name"}}}
-	if text, _, err := admin.CarrySettings(serving, &control.Release{Config: []byte("m.p.x = {name = 'a', fee = 1}")}); err == nil {
+	earlier := &control.Release{Config: []byte("m.p.x = {name = 'a', fee = 1}"), Program: control.Program{Settings: []string{"m.p.*.name", "m.p.*.fee"}}}
+	if text, _, err := admin.CarrySettings(serving, earlier); err == nil {
 		t.Errorf("it gave %q", text)
 	}
 }
