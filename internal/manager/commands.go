@@ -10,6 +10,7 @@ import (
 	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/manager/storekeeper"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
@@ -52,34 +53,21 @@ func (m *manager) commands(deploy func(*leaderState, context.Context, admin.Depl
 		return r.history(), nil
 	})
 	command(m, mux, admin.OpStores, func(r *leaderState, _ context.Context, _ struct{}) (*kv.Map, error) {
-		return r.stores.shards.Load(), nil
+		return r.stores.Map(), nil
 	})
-	command(m, mux, admin.OpAddShard, func(r *leaderState, ctx context.Context, servers []string) (*kv.Map, error) {
-		return r.stores.add(ctx, servers)
-	})
-	command(m, mux, admin.OpMoveStore, func(r *leaderState, ctx context.Context, move [2]string) (*kv.Map, error) {
-		return r.stores.move(ctx, move[0], move[1])
-	})
-	command(m, mux, admin.OpCheckStore, func(r *leaderState, ctx context.Context, _ struct{}) (admin.StoreHealth, error) {
-		topology, err := r.stores.discover(ctx)
-		return r.stores.health(topology), err
-	})
-	command(m, mux, admin.OpPlanBackup, (*leaderState).planBackup)
-	command(m, mux, admin.OpAnnounceRestore, (*leaderState).announceRestore)
-	command(m, mux, admin.OpNoteTable, (*leaderState).noteCopiedTable)
-	command(m, mux, admin.OpForgetShards, func(r *leaderState, _ context.Context, none struct{}) (struct{}, error) {
-		return none, r.stores.forget()
-	})
-	command(m, mux, admin.OpBeginGeneration, func(r *leaderState, ctx context.Context, next admin.Generation) (uint64, error) {
-		return r.stores.resume(ctx, next)
-	})
-	command(m, mux, admin.OpResetShards, func(r *leaderState, ctx context.Context, _ struct{}) ([]string, error) {
-		return r.stores.reset(ctx)
-	})
+	command(m, mux, admin.OpAddShard, ofStore((*storekeeper.Keeper).Add))
+	command(m, mux, admin.OpMoveStore, ofStore((*storekeeper.Keeper).Move))
+	command(m, mux, admin.OpCheckStore, ofStore((*storekeeper.Keeper).Check))
+	command(m, mux, admin.OpPlanBackup, ofStore((*storekeeper.Keeper).PlanBackup))
+	command(m, mux, admin.OpAnnounceRestore, ofStore((*storekeeper.Keeper).AnnounceRestore))
+	command(m, mux, admin.OpNoteTable, ofStore((*storekeeper.Keeper).NoteCopiedTable))
+	command(m, mux, admin.OpForgetShards, ofStore((*storekeeper.Keeper).Forget))
+	command(m, mux, admin.OpBeginGeneration, ofStore((*storekeeper.Keeper).Resume))
+	command(m, mux, admin.OpResetShards, ofStore((*storekeeper.Keeper).Reset))
+	command(m, mux, admin.OpRearrange, ofStore((*storekeeper.Keeper).Rearrange))
 	command(m, mux, admin.OpBinaries, func(r *leaderState, _ context.Context, _ struct{}) ([]string, error) {
 		return r.wantedBinaries()
 	})
-	command(m, mux, admin.OpRearrange, (*leaderState).rearrange)
 	command(m, mux, admin.OpFormShards, (*leaderState).formShards)
 	command(m, mux, admin.OpHoldSpare, (*leaderState).holdSpare)
 	command(m, mux, admin.OpManagers, func(r *leaderState, _ context.Context, _ struct{}) (admin.Addresses, error) {
@@ -99,6 +87,13 @@ func command[Req, Resp any](m *manager, mux *rpc.Mux, op rpc.Op[Req, Resp], meth
 		}
 		return method(r, ctx, request)
 	}))
+}
+
+// ofStore makes a command of a method of the leader's storekeeper.
+func ofStore[Req, Resp any](method func(*storekeeper.Keeper, context.Context, Req) (Resp, error)) func(*leaderState, context.Context, Req) (Resp, error) {
+	return func(r *leaderState, ctx context.Context, request Req) (Resp, error) {
+		return method(r.stores, ctx, request)
+	}
 }
 
 func (r *leaderState) control(ctx context.Context, change admin.Control) (admin.Controls, error) {

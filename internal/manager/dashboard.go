@@ -11,7 +11,7 @@ import (
 
 func (r *leaderState) dashboard(ctx context.Context, reference string) (admin.Document, error) {
 	return dashboard.Render(reference, func() (dashboard.View, error) {
-		shards := admin.ShardHealth(ctx, r.Dialer, r.stores.client, r.stores.shards.Load())
+		shards := r.stores.Replicas(ctx)
 		status, err := r.status(ctx, struct{}{})
 		status.Store.Explain(shards)
 		status.AddZones(shards...)

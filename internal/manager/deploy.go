@@ -95,7 +95,7 @@ func idInUse(known rollout.Rollout) error {
 // awaitSchemas gives the catalog time to learn what the store holds. It fails if the request's fate would depend on that,
 // or if the build would leave tasks behind.
 func (r *leaderState) awaitSchemas(ctx context.Context, request rollout.Request, dryRun bool) error {
-	doubt, err := r.stores.settle(ctx, request)
+	doubt, err := r.stores.AwaitCatalog(ctx, request)
 	if err != nil {
 		return err
 	}
@@ -103,7 +103,7 @@ func (r *leaderState) awaitSchemas(ctx context.Context, request rollout.Request,
 	if _, stale := state.Check(request); doubt != "" && (dryRun || stale != nil) && state.Find(request.ID).Version == 0 {
 		return fmt.Errorf("it is not yet known whether this build can read the store: %s", doubt)
 	}
-	return r.checkTasks(ctx, request)
+	return r.stores.CheckTasks(ctx, request)
 }
 
 // submit queues a request, and stores its release unless an earlier build has that. The caller holds r.deciding.

@@ -30,10 +30,10 @@ type healer struct {
 	// round is the outcome of the latest poll. It is never nil, and is not changed once it is stored.
 	round atomic.Pointer[healingRound]
 	// taken holds the spares that the healer is seating, and held has a hold for each that an operator is.
-	// An address is added only under stores.editing, so no new shard has it too.
+	// An address is added only under stores.Editing, so no new shard has it too.
 	taken, held sync.Map
 	// forming is held from counting the shards until one more has been logged.
-	forming lock
+	forming sleep.Mutex
 
 	// Only run uses these.
 	decider       heal.Healer
@@ -49,7 +49,7 @@ type healingRound struct {
 }
 
 func newHealer(r *leaderState, logged map[string]knownServer) *healer {
-	h := &healer{leaderState: r, forming: newLock(), logged: logged, known: map[string]knownServer{}, lastUp: map[string]time.Time{}}
+	h := &healer{leaderState: r, forming: sleep.NewMutex(), logged: logged, known: map[string]knownServer{}, lastUp: map[string]time.Time{}}
 	h.decider.Delay = cmp.Or(r.HealAfter, heal.DefaultDelay)
 	maps.Copy(h.known, logged)
 	h.round.Store(&healingRound{view: h.look(nil)})
@@ -96,7 +96,7 @@ func (h *healer) look(reports map[string]*presence.Report) heal.View {
 	managers := describeGroup("managers", h.members(), own)
 	managers.Managers = true
 	view := heal.View{Servers: map[string]heal.Server{}, Groups: []heal.Group{managers}, Paused: true}
-	if shards := h.stores.shards.Load(); shards != nil {
+	if shards := h.stores.Map(); shards != nil {
 		for _, i := range shards.Present() {
 			view.Groups = append(view.Groups, describeShard(i, shards.Shards[i], reports))
 		}
@@ -126,12 +126,12 @@ func (h *healer) look(reports map[string]*presence.Report) heal.View {
 func (h *healer) awaitsUpgrade(view heal.View) bool {
 	ctx, cancel := context.WithTimeout(h.ctx, presence.Every/4)
 	defer cancel()
-	unpolled := slices.DeleteFunc(h.stores.servers(), func(address string) bool { return view.Servers[address].Up })
+	unpolled := slices.DeleteFunc(h.stores.Servers(), func(address string) bool { return view.Servers[address].Up })
 	earlier := make([]bool, len(unpolled))
 	var asking sync.WaitGroup
 	for i, address := range unpolled {
 		asking.Go(func() {
-			runs, err := h.stores.client.Release(ctx, address)
+			runs, err := h.stores.Release(ctx, address)
 			earlier[i] = err == nil && runs < release.Current
 		})
 	}
@@ -190,10 +190,10 @@ func (h *healer) move(move heal.Move) {
 	// It ends before the next move can be decided, so that one which resumes a long copy does not find its spare taken.
 	ctx, cancel := context.WithTimeout(h.ctx, heal.MoveTime-presence.Every/2)
 	defer cancel()
-	h.stores.editing.Lock()
+	h.stores.Editing.Lock()
 	_, taken := h.taken.LoadOrStore(move.To, true)
-	spokenFor := slices.Contains(h.stores.servers(), move.To) || h.heldFor(move.To) != ""
-	h.stores.editing.Unlock()
+	spokenFor := slices.Contains(h.stores.Servers(), move.To) || h.heldFor(move.To) != ""
+	h.stores.Editing.Unlock()
 	if taken {
 		return
 	}

@@ -22,9 +22,9 @@ type hold struct {
 // holdSpare answers admin.OpHoldSpare.
 func (r *leaderState) holdSpare(_ context.Context, move [2]string) (none struct{}, _ error) {
 	old, spare := move[0], move[1]
-	r.stores.editing.Lock()
-	defer r.stores.editing.Unlock()
-	if shards := r.stores.shards.Load(); shards != nil && slices.Contains(r.stores.servers(), old) {
+	r.stores.Editing.Lock()
+	defer r.stores.Editing.Unlock()
+	if shards := r.stores.Map(); shards != nil && slices.Contains(r.stores.Servers(), old) {
 		if i := slices.IndexFunc(shards.Shards, func(members []string) bool { return slices.Contains(members, spare) }); i >= 0 {
 			return none, fmt.Errorf("%s has a seat in %s; choose a spare", spare, shardName(i))
 		}

@@ -44,12 +44,12 @@ func listingNumber(name string) uint64 {
 type machineInventory struct {
 	leaderState *leaderState
 	// writing is held from reading listings until their successor has been logged.
-	writing  lock
+	writing  sleep.Mutex
 	listings atomic.Pointer[map[uint64]listing]
 }
 
 func newCensus(r *leaderState, listings map[uint64]listing) *machineInventory {
-	c := &machineInventory{leaderState: r, writing: newLock()}
+	c := &machineInventory{leaderState: r, writing: sleep.NewMutex()}
 	c.listings.Store(&listings)
 	return c
 }

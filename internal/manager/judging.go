@@ -133,7 +133,7 @@ func (r *leaderState) judgeOnce() error {
 		return nil
 	}
 	seen := observeFleet(snapshot.Nodes, watch.Blue, release)
-	seen.Outage = r.stores.health(r.stores.latest()).Problem() != ""
+	seen.Outage = r.stores.Health().Problem() != ""
 	wasRegressed := j.hasRegressed()
 	verdict, notes := j.look(green, seen)
 	switch {

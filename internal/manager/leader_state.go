@@ -22,6 +22,7 @@ import (
 	"github.com/placewell/placewell/internal/manager/planner"
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/manager/rollout"
+	"github.com/placewell/placewell/internal/manager/storekeeper"
 	"github.com/placewell/placewell/internal/manager/traffic"
 	"github.com/placewell/placewell/internal/store/kv"
 )
@@ -30,7 +31,6 @@ import (
 const (
 	rolloutsKey = records.Key[*rollout.State]("rollouts")
 	controlsKey = records.Key[admin.Controls]("controls")
-	storesKey   = records.Key[*kv.Map]("stores")
 	// releaseKeys is numbered by a build's origin, planKeys by version, and
 	// holderKeys, which gives machines' names, by incarnation.
 	releaseKeys = records.Family[*control.Release]("release")
@@ -62,7 +62,7 @@ type leaderState struct {
 	controls   atomic.Pointer[admin.Controls]
 	evacuation atomic.Pointer[evacuation.Plan]
 	gateways   atomic.Pointer[admin.Gateways]
-	stores     *stores
+	stores     *storekeeper.Keeper
 	notices    notice.Board
 	// raised says that the log is in this release's format.
 	raised atomic.Bool
@@ -73,7 +73,7 @@ type leaderState struct {
 
 	// deciding is held from reading the rollouts or controls until their
 	// successor has been logged. It is taken before mu.
-	deciding lock
+	deciding sleep.Mutex
 
 	// mu is on the path of every lease, so it is never held across I/O or planning.
 	mu       sync.Mutex
@@ -100,7 +100,7 @@ func (r *leaderState) load() error {
 	defer release()
 	state, err1 := rolloutsKey.Get(log)
 	controls, err2 := controlsKey.Get(log)
-	shards, err3 := storesKey.Get(log)
+	shards, err3 := storekeeper.MapKey.Get(log)
 	restore, err4 := r.unfinishedRestore()
 	holders, err5 := holderKeys.All(log)
 	releases, err6 := releaseKeys.All(log)
@@ -140,7 +140,7 @@ func (r *leaderState) load() error {
 	r.releases, r.plans, r.placers = releases, plans, map[control.Version]*placer{}
 	r.controls.Store(&controls)
 	r.evacuation.Store(new(evacuation.Plan))
-	r.roster, r.inventory, r.stores = newRoster(r, holders), newCensus(r, listings), newStores(r, shards)
+	r.roster, r.inventory, r.stores = newRoster(r, holders), newCensus(r, listings), r.newStorekeeper(shards)
 	r.revoker = newRevoker(r)
 	delete(holders, lease.Stranger)
 	r.fleet = fleet.New(state.Lease, slices.Collect(maps.Values(holders)), r.changed.Ring)
@@ -154,6 +154,17 @@ func (r *leaderState) load() error {
 	return nil
 }
 
+func (r *leaderState) newStorekeeper(shards *kv.Map) *storekeeper.Keeper {
+	return storekeeper.New(r.ctx, storekeeper.Leader{
+		Logger: r.Logger, Dialer: r.Dialer, Credential: r.Credential, Authority: r.Authority, Notices: &r.notices,
+		Log: r.group.State, Commit: r.commit, End: r.end, Deciding: r.deciding, Rollouts: r.state, Changed: &r.changed,
+		Upgraded: r.upgraded, RequireUpgraded: r.requireUpgraded,
+		CheckNewShard: r.checkNewShard, CheckAllReadLists: r.checkAllReadLists, UnfitToLead: r.unfitToLead,
+		Fleet:   func() fleet.Snapshot { return r.fleet.Snapshot() },
+		Advance: func(next *rollout.State) error { return r.advance(next, nil) },
+	}, shards)
+}
+
 // run returns when the leader's term has ended and its jobs have stopped.
 func (r *leaderState) run() {
 	r.mu.Lock()
@@ -164,7 +175,7 @@ func (r *leaderState) run() {
 	r.jobs.Go(r.roster.run)
 	r.jobs.Go(r.revoker.run)
 	r.jobs.Go(r.inventory.run)
-	r.jobs.Go(r.stores.run)
+	r.jobs.Go(r.stores.Run)
 	r.jobs.Go(r.healer.run)
 	r.jobs.Go(r.watchPaths)
 	r.jobs.Go(r.watchHearing)

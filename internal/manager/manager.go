@@ -12,10 +12,7 @@
 //	rollout_runner.go  steps the active rollout
 //	placer.go          runs one version's planner
 //	orders.go          turns plans into each node's orders
-//	stores.go          installs shards and raises their floors
-//	watch.go           keeps the shard map true to the shards
-//	audit.go           keeps the catalog of schemas true to the records
-//	histories.go       keeps a copy of the tables' fields in the store
+//	storekeeper/       keeps the shard map, and looks after the shards
 //	upgrade.go         raises the log's format once every manager is upgraded
 //	revoke.go          logs revocations, and takes them to managers and stores
 //	healing.go         polls the managers and stores, and gives dead members' seats to spares
@@ -218,7 +215,7 @@ func (m *manager) lead(ctx context.Context, term uint64, again bool) error {
 			return err
 		}
 	}
-	r := &leaderState{manager: m, term: term, began: time.Now(), ctx: ctx, end: end, deciding: newLock()}
+	r := &leaderState{manager: m, term: term, began: time.Now(), ctx: ctx, end: end, deciding: sleep.NewMutex()}
 	if err := r.load(); err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/placewell/placewell/internal/base/metrics"
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/store/queue"
 )
 
 // measure leaves the cluster's figures to the leader, so that sums are not doubled.
@@ -105,5 +106,14 @@ func measurePlacement(p metrics.Page, s admin.Status) {
 	p.Counter("module_starts_total", "Replicas that moves have started under this leader.", float64(s.ModuleStarts))
 	for module, n := range s.ModuleReplicas() {
 		p.Gauge("module_replicas", "Processes of the serving version that run the module.", float64(n), "module", module)
+	}
+}
+
+func measureTasks(p metrics.Page, backlogs []queue.Backlog) {
+	for _, b := range backlogs {
+		for state, n := range map[string]queue.Count{"waiting": b.Waiting, "due": b.Due, "running": b.Running, "failed": b.Failed, "held": b.Held} {
+			p.Gauge("tasks", "Stored tasks, counted up to 10,000.", float64(n), "task", b.Kind, "state", state)
+		}
+		p.Gauge("task_late_seconds", "How long the first of the due tasks has been due.", b.LateSeconds, "task", b.Kind)
 	}
 }

@@ -177,6 +177,11 @@ func (s *session) witnesses(context.Context, control.None) ([]control.Contact, e
 	return s.link.Witnesses(), nil
 }
 
+func (s *session) remind(_ context.Context, m control.Memory) (decided bool, _ error) {
+	s.Credential.Revoke(s.Authority.Proven(m.Revoked)) // The revoker logs them.
+	return s.stores.Remind(m.Stores), nil
+}
+
 func (s *session) report(_ context.Context, report control.Report) (control.None, error) {
 	machine := s.link.Hear()
 	if machine.Name == "" {

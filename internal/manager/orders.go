@@ -59,7 +59,7 @@ func (d *dispatcher) pass() time.Duration {
 	}
 	d.began = true
 
-	common := control.Orders{Stores: d.stores.shards.Load(), Managers: d.members(), ReportEvery: reportEvery(len(snapshot.Nodes))}
+	common := control.Orders{Stores: d.stores.Map(), Managers: d.members(), ReportEvery: reportEvery(len(snapshot.Nodes))}
 	common.Revoked = d.Credential.Revocations()
 	common.SpareManagers = d.healer.round.Load().view.Spares(true)
 	common.ZoneContacts = zoneContacts(snapshot.Nodes)

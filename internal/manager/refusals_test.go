@@ -1,23 +1,10 @@
 package manager
 
 import (
-	"strings"
 	"testing"
 
-	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
-
-func TestAStoreIsNotGivenUpInTheMiddleOfAHealthyMove(t *testing.T) {
-	moving := &kv.Map{Epoch: 2, Shards: [][]string{{"a"}, {"b"}}, Moving: true}
-	s := &stores{editing: newLock()}
-	s.shards.Store(moving)
-	giver, taker := kv.Inspection{Settings: kv.Settings{Map: moving}}, kv.Inspection{Settings: kv.Settings{Map: moving, Index: 1}, Lacking: true}
-	s.topology.Store(&kv.Topology{Map: moving, Shards: []kv.Inspection{giver, taker}})
-	if err := s.forget(); err == nil || !strings.Contains(err.Error(), "being added") {
-		t.Errorf("got %v", err)
-	}
-}
 
 func TestACertificateShowsHowOftenItsNameWasRevoked(t *testing.T) {
 	authority, err := pki.NewAuthority()

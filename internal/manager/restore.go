@@ -8,6 +8,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/manager/rollout"
+	"github.com/placewell/placewell/internal/manager/storekeeper"
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/store/kv"
 )
@@ -52,16 +53,11 @@ func (r *leaderState) finishRestore(state *rollout.State, shards *kv.Map, restor
 		restoreEpochKey.Set(replica.RecoveryEpoch(r.term)),
 	}
 	if restore.ForgetStores {
-		last, err := forgottenKey.Get(r.group.State())
+		disowning, err := storekeeper.Disown(r.group.State(), shards, time.Since(r.Credential.Founded()))
 		if err != nil {
 			return err
 		}
-		if shards != nil {
-			last = shards.Epoch
-		}
-		var latest kv.Map
-		latest.Stamp(last, time.Since(r.Credential.Founded()), true)
-		writes = append(append(writes, disownedKey.Set(latest.Epoch)), forgetting(shards)...)
+		writes = append(writes, disowning...)
 	}
 	return r.commit(writes...)
 }

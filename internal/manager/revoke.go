@@ -31,14 +31,14 @@ type revoker struct {
 	*leaderState
 	managers, storeServers *rpc.Pool
 	// logging is held from reading the log's list until its successor has been logged.
-	logging lock
+	logging sleep.Mutex
 }
 
 func newRevoker(r *leaderState) *revoker {
 	pool := func(role pki.Role) *rpc.Pool {
 		return rpc.NewPool(r.Dialer, rpc.Target{Role: role, Service: enrol.RevocationService, ByName: true})
 	}
-	return &revoker{leaderState: r, managers: pool(pki.Manager), storeServers: pool(pki.Store), logging: newLock()}
+	return &revoker{leaderState: r, managers: pool(pki.Manager), storeServers: pool(pki.Store), logging: sleep.NewMutex()}
 }
 
 // loggedRevocations leaves out those of a backup that was taken under other credentials.
@@ -124,7 +124,7 @@ func (v *revoker) spread(ctx context.Context) (missed []string) {
 	// A spare manager signs certificates too, so it must know which tokens are revoked.
 	view := v.healer.round.Load().view
 	exchange(v.managers, slices.Concat(v.members(), view.Spares(true)))
-	exchange(v.storeServers, slices.Concat(v.stores.servers(), view.Spares(false)))
+	exchange(v.storeServers, slices.Concat(v.stores.Servers(), view.Spares(false)))
 	calls.Wait()
 	slices.Sort(missed)
 	return missed
@@ -143,20 +143,12 @@ func (v *revoker) exchange(ctx context.Context, pool *rpc.Pool, address string) 
 	return err
 }
 
-// servers returns the address of every server in the shard map.
-func (s *stores) servers() []string {
-	if shards := s.shards.Load(); shards != nil {
-		return slices.Concat(shards.Shards...)
-	}
-	return nil
-}
-
 // revoke answers admin.OpRevoke.
 func (r *leaderState) revoke(ctx context.Context, subjects []pki.Subject) (admin.Revoked, error) {
 	if role := operatorOf(ctx).Role; role == pki.Scaler && len(subjects) > 0 {
 		return admin.Revoked{}, admin.Denial(role)
 	}
-	for _, address := range r.stores.servers() {
+	for _, address := range r.stores.Servers() {
 		if slices.Contains(subjects, pki.Named(pki.Store, address)) {
 			return admin.Revoked{}, fmt.Errorf("%s still serves a shard; first give its seat to another with `placewell replace`", address)
 		}

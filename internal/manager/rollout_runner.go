@@ -57,7 +57,7 @@ func (c *rolloutRunner) pass() time.Duration {
 		action.Commit = c.undoWithSettings(action.Commit, c.state().Active())
 	}
 	if action.Commit != nil {
-		if err := c.stores.permit(c.state(), action.Commit); err != nil {
+		if err := c.stores.Permit(c.state(), action.Commit); err != nil {
 			action.Commit, waiting = nil, err.Error()
 			c.refused()
 		}
@@ -73,7 +73,7 @@ func (c *rolloutRunner) pass() time.Duration {
 		c.refused()
 		waiting = "the managers' log refuses: " + err.Error()
 	}
-	c.stores.demandFloor(action.RaiseFloor)
+	c.stores.DemandFloor(action.RaiseFloor)
 	c.publish(waiting)
 	switch {
 	case action.Wake != 0:
@@ -92,7 +92,7 @@ func (c *rolloutRunner) refused() {
 
 // observe gathers the facts about the newest version.
 func (c *rolloutRunner) observe() rollout.Facts {
-	facts := rollout.Facts{StoreFloor: c.stores.floor.Load()}
+	facts := rollout.Facts{StoreFloor: c.stores.Floor()}
 	state, placers := c.running()
 	facts.Judging = c.judging.progress(state.Active())
 	if len(placers) == 0 {
@@ -117,7 +117,7 @@ func (c *rolloutRunner) observe() rollout.Facts {
 	}
 	if blue := placers[0]; blue.release.Version == state.Blue.Version {
 		facts.Blue = readiness.OfBlue(blue.release, blue.placement.Load(), snapshot, state.Adopting().Version)
-		facts.Blue.Waiting = cmp.Or(facts.Blue.Waiting, c.stores.doubt(state, blue.release.Program.Tables))
+		facts.Blue.Waiting = cmp.Or(facts.Blue.Waiting, c.stores.Doubt(state, blue.release.Program.Tables))
 	}
 	facts.MaxHold, c.assigned.checkers = c.maxHold, nil
 	refusal := checkRunnable(newest.release)
@@ -136,7 +136,7 @@ func (c *rolloutRunner) observe() rollout.Facts {
 		facts.Ready, facts.Waiting, facts.Failed, facts.Warning = verdict.Ready, verdict.Waiting, verdict.Failed, verdict.Warning
 		facts.Slowed, facts.Overloaded = verdict.Slowed, verdict.Overloaded
 		c.assigned.checkers = verdict.Checkers
-		if doubt := c.stores.doubt(state, newest.release.Program.Tables); doubt != "" && state.Active().Phase == rollout.Starting {
+		if doubt := c.stores.Doubt(state, newest.release.Program.Tables); doubt != "" && state.Active().Phase == rollout.Starting {
 			facts.Ready, facts.Waiting = false, doubt
 		}
 	}

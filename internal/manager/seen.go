@@ -23,7 +23,7 @@ func (r *leaderState) noteMembers() {
 	for _, n := range r.fleet.Snapshot().Nodes {
 		r.sightings.note(pki.Node, n.Machine.Name)
 	}
-	for _, address := range slices.Concat(r.stores.servers(), r.healer.round.Load().view.Spares(false)) {
+	for _, address := range slices.Concat(r.stores.Servers(), r.healer.round.Load().view.Spares(false)) {
 		r.sightings.note(pki.Store, address)
 	}
 }

@@ -20,11 +20,11 @@ import (
 func (r *leaderState) status(context.Context, struct{}) (admin.Status, error) {
 	state, placers := r.running()
 	status := admin.Status{
-		Leader: r.Address, Serving: state.Serving.Version, Managers: r.replicas(), Stores: r.stores.shards.Load(),
+		Leader: r.Address, Serving: state.Serving.Version, Managers: r.replicas(), Stores: r.stores.Map(),
 		Controls: *r.controls.Load(), Rollouts: r.history(), ModuleStarts: r.oldMoves.Load(),
-		Store: r.stores.health(r.stores.latest()), Servers: r.healer.servers(), LeaderSince: r.began, Withheld: r.evacuation.Load().Withheld,
+		Store: r.stores.Health(), Servers: r.healer.servers(), LeaderSince: r.began, Withheld: r.evacuation.Load().Withheld,
 	}
-	status.Tasks = r.stores.backlogs()
+	status.Tasks = r.stores.Backlogs()
 	status.AddZones(status.Managers)
 	if state.Restored {
 		status.Serving = 0
@@ -53,7 +53,7 @@ func (r *leaderState) status(context.Context, struct{}) (admin.Status, error) {
 	if err := r.checkLibrary(state.Serving.Build.Origin); err != nil && !state.Restored {
 		status.Problem = fmt.Sprintf("upgraded nodes refuse version %d, since %v, and deploy it", state.Serving.Version, err)
 	}
-	if !r.stores.silenceLasts() {
+	if !r.stores.SilenceLasts() {
 		status.Store.Silence = ""
 	}
 	notices := r.allNotices(snapshot)

@@ -8,6 +8,7 @@ import (
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager/records"
+	"github.com/placewell/placewell/internal/manager/rollout"
 )
 
 // The log holds a part that the previous release does not know only after its format
@@ -78,7 +79,7 @@ func (r *leaderState) checkMembersCanRun(program *control.Program) error {
 	switch {
 	case program.Release >= release.Current:
 		return r.requireMembersUpgraded("a program that is built with " + program.Release.String())
-	case r.stores.shards.Load().Listed():
+	case r.stores.Map().Listed():
 		return fmt.Errorf("%s cannot use a store in which a shard has been removed or a slot moved; build it with %s", program.Release, release.Current)
 	}
 	return nil
@@ -99,6 +100,24 @@ func (r *leaderState) checkLibrary(origin control.Version) error {
 	defer r.mu.Unlock()
 	if build := r.releases[origin]; build != nil {
 		return build.Program.CheckLibrary()
+	}
+	return nil
+}
+
+// checkAllReadLists refuses a map that lists its slots while a member or a build of the previous release may need to read it.
+func (r *leaderState) checkAllReadLists() error {
+	const what = "removing a shard or moving a slot"
+	if err := r.requireMembersUpgraded(what); err != nil {
+		return err
+	}
+	builds := r.state().Builds()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, build := range builds {
+		if known := r.releases[build.Origin]; known != nil && known.Program.Release == release.Previous {
+			return fmt.Errorf("%s needs every build that runs, or that a rollback can reach, to be built with %s, and that of version %d is built with %s; "+
+				"rollbacks reach the last %d deploys, and each `placewell deploy --again` counts", what, release.Current, build.Origin, release.Previous, rollout.MaxBuilds)
+		}
 	}
 	return nil
 }

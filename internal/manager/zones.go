@@ -75,7 +75,7 @@ func advise(d heal.Down) string {
 
 // servers lists the managers and store servers for a status.
 func (h *healer) servers() (servers []admin.Server) {
-	view, shards := h.round.Load().view, cmp.Or(h.stores.shards.Load(), &kv.Map{}).Shards
+	view, shards := h.round.Load().view, cmp.Or(h.stores.Map(), &kv.Map{}).Shards
 	spares := slices.Concat(view.Spares(true), view.Spares(false))
 	for _, address := range slices.Sorted(maps.Keys(view.Servers)) {
 		known := view.Servers[address]
@@ -132,14 +132,14 @@ func (m *manager) checkZones(ctx context.Context, p admin.Proposal) (none struct
 	return none, nil
 }
 
-// checkNewShard refuses servers that one zone's loss would stop, or that are being seated elsewhere. The caller holds s.editing.
-func (s *stores) checkNewShard(ctx context.Context, servers []string) error {
+// checkNewShard refuses servers that one zone's loss would stop, or that are being seated elsewhere. The caller holds stores.Editing.
+func (r *leaderState) checkNewShard(ctx context.Context, servers []string) error {
 	for _, address := range servers {
-		if _, taken := s.leaderState.healer.taken.Load(address); taken || s.leaderState.healer.heldFor(address) != "" {
+		if _, taken := r.healer.taken.Load(address); taken || r.healer.heldFor(address) != "" {
 			return outcome.Refused("the spare %s is being given a seat in another shard", address)
 		}
 	}
-	_, err := s.leaderState.checkZones(ctx, admin.Proposal{Members: servers})
+	_, err := r.checkZones(ctx, admin.Proposal{Members: servers})
 	return err
 }
 
@@ -154,7 +154,7 @@ func (r *leaderState) formShards(ctx context.Context, want int) (admin.Forming, 
 	// Two commands at once must not both add the last shard.
 	r.healer.forming.Lock()
 	defer r.healer.forming.Unlock()
-	topology, err := r.stores.discover(ctx)
+	topology, err := r.stores.Discover(ctx)
 	if err != nil {
 		return admin.Forming{}, err
 	}
@@ -186,7 +186,7 @@ func (r *leaderState) formShards(ctx context.Context, want int) (admin.Forming, 
 		return admin.Forming{Shards: have, Waiting: fmt.Sprintf("shard %d needs %d spare store servers, in different zones if there are three; the spares are %v",
 			len(shards)+1, heal.ShardSize, round.view.Spares(false))}, nil
 	}
-	_, err = r.stores.add(ctx, servers)
+	_, err = r.stores.Add(ctx, servers)
 	return admin.Forming{Shards: have, Waiting: filling(len(shards)+1, servers)}, err
 }
 

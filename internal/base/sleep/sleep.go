@@ -79,3 +79,16 @@ func (b *Bell) Ring() {
 		b.rung = nil
 	}
 }
+
+// A Mutex may be held across the network. Waiting for a channel, unlike waiting
+// for a sync.Mutex, lets the time of a simulation pass.
+type Mutex chan struct{}
+
+// NewMutex returns one that is unlocked.
+func NewMutex() Mutex { return make(Mutex, 1) }
+
+// Lock implements sync.Locker.
+func (m Mutex) Lock() { m <- struct{}{} }
+
+// Unlock implements sync.Locker.
+func (m Mutex) Unlock() { <-m }

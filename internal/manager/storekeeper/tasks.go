@@ -1,4 +1,4 @@
-package manager
+package storekeeper
 
 import (
 	"context"
@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/placewell/placewell/internal/base/metrics"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/cluster/schema"
@@ -25,29 +24,29 @@ const (
 
 // watchTasks counts the stored tasks of each kind that has ever been deployed, while this manager leads.
 // The last counts stay while a shard does not answer, which is reported by itself.
-func (s *stores) watchTasks() {
-	for ctx, rest := s.leaderState.ctx, time.Duration(0); sleep.For(ctx, countTasksEvery+min(rest, longestCountRest)); {
+func (k *Keeper) watchTasks() {
+	for ctx, rest := k.ctx, time.Duration(0); sleep.For(ctx, countTasksEvery+min(rest, longestCountRest)); {
 		began := time.Now()
-		if backlogs, err := s.countTasks(ctx); err == nil {
-			s.tasks.Store(backlogs)
+		if backlogs, err := k.countTasks(ctx); err == nil {
+			k.tasks.Store(backlogs)
 		}
 		rest = countRest * time.Since(began)
 	}
 }
 
-func (s *stores) countTasks(ctx context.Context) (backlogs []queue.Backlog, _ error) {
-	state := s.leaderState.state()
+func (k *Keeper) countTasks(ctx context.Context) (backlogs []queue.Backlog, _ error) {
+	state := k.leader.Rollouts()
 	for _, space := range slices.Sorted(maps.Keys(state.Data.Held)) {
 		kind, ok := queue.KindOf(space)
 		if !ok {
 			continue
 		}
-		b, err := queue.Survey(ctx, s.client, kind, time.Now())
+		b, err := queue.Survey(ctx, k.client, kind, time.Now())
 		if err != nil {
 			return nil, err
 		}
 		declared := declares(state.Serving.Build, space)
-		s.noteBacklog(b, declared)
+		k.noteBacklog(b, declared)
 		if declared || b != (queue.Backlog{Kind: kind}) {
 			backlogs = append(backlogs, b)
 		}
@@ -55,8 +54,9 @@ func (s *stores) countTasks(ctx context.Context) (backlogs []queue.Backlog, _ er
 	return backlogs, nil
 }
 
-func (s *stores) backlogs() []queue.Backlog {
-	backlogs, _ := s.tasks.Load().([]queue.Backlog)
+// Backlogs returns the latest counts.
+func (k *Keeper) Backlogs() []queue.Backlog {
+	backlogs, _ := k.tasks.Load().([]queue.Backlog)
 	return backlogs
 }
 
@@ -64,13 +64,13 @@ func declares(build rollout.Build, space string) bool {
 	return slices.ContainsFunc(build.Tables, func(t schema.Table) bool { return t.Name == space })
 }
 
-func (s *stores) noteBacklog(b queue.Backlog, declared bool) {
+func (k *Keeper) noteBacklog(b queue.Backlog, declared bool) {
 	set := func(kind string, holds bool, text string) {
 		subject := notice.Subject{Kind: kind, Job: "task " + b.Kind}
 		if holds {
-			s.leaderState.notices.Raise(subject, text)
+			k.leader.Notices.Raise(subject, text)
 		} else {
-			s.leaderState.notices.Clear(subject)
+			k.leader.Notices.Clear(subject)
 		}
 	}
 	late := "its module is down, or needs more replicas or a higher Concurrency"
@@ -82,10 +82,10 @@ func (s *stores) noteBacklog(b queue.Backlog, declared bool) {
 	set("tasks_held", b.Held > 0, "restored tasks are due, and may have run before; see `placewell task resume --help`")
 }
 
-// checkTasks refuses a build that lacks a kind of task which the serving one has, while such tasks are stored.
-func (r *leaderState) checkTasks(ctx context.Context, request rollout.Request) (problems error) {
-	state := r.state()
-	if request.AllowBreaking || state.Find(request.ID).Version != 0 || r.stores.shards.Load() == nil {
+// CheckTasks refuses a build that lacks a kind of task which the serving one has, while such tasks are stored.
+func (k *Keeper) CheckTasks(ctx context.Context, request rollout.Request) (problems error) {
+	state := k.leader.Rollouts()
+	if request.AllowBreaking || state.Find(request.ID).Version != 0 || k.shards.Load() == nil {
 		return nil
 	}
 	for _, t := range state.Serving.Build.Tables {
@@ -93,7 +93,7 @@ func (r *leaderState) checkTasks(ctx context.Context, request rollout.Request) (
 		if !ok || declares(state.BuildOf(request), t.Name) {
 			continue
 		}
-		b, err := queue.Survey(ctx, r.stores.client, kind, time.Now())
+		b, err := queue.Survey(ctx, k.client, kind, time.Now())
 		if err != nil { // It is not wrapped, since a refusal makes the operator's client try again.
 			return fmt.Errorf("the build lacks the task %s, and the store cannot say whether it has any: %s; try again, or pass --allow-breaking", kind, err.Error())
 		}
@@ -103,13 +103,4 @@ func (r *leaderState) checkTasks(ctx context.Context, request rollout.Request) (
 		}
 	}
 	return problems
-}
-
-func measureTasks(p metrics.Page, backlogs []queue.Backlog) {
-	for _, b := range backlogs {
-		for state, n := range map[string]queue.Count{"waiting": b.Waiting, "due": b.Due, "running": b.Running, "failed": b.Failed, "held": b.Held} {
-			p.Gauge("tasks", "Stored tasks, counted up to 10,000.", float64(n), "task", b.Kind, "state", state)
-		}
-		p.Gauge("task_late_seconds", "How long the first of the due tasks has been due.", b.LateSeconds, "task", b.Kind)
-	}
 }

@@ -1,4 +1,4 @@
-package manager
+package storekeeper
 
 import (
 	"context"
@@ -45,23 +45,22 @@ func historiesOfBackup(backup seal, ours rollout.Histories) rollout.Histories {
 }
 
 // syncHistories brings the log up to the seals after a restore, and then the seals up to the log.
-func (s *stores) syncHistories(ctx context.Context) error {
-	r := s.leaderState
-	state, topology := r.state(), s.latest()
+func (k *Keeper) syncHistories(ctx context.Context) error {
+	state, topology := k.leader.Rollouts(), k.latest()
 	switch {
 	case topology == nil:
 		return nil
 	case recalled(topology, state) != state:
-		r.deciding.Lock()
-		defer r.deciding.Unlock()
-		return r.advance(recalled(topology, r.state()), nil)
+		k.leader.Deciding.Lock()
+		defer k.leader.Deciding.Unlock()
+		return k.leader.Advance(recalled(topology, k.leader.Rollouts()))
 	case topology.Floor() > state.Serving.Version:
 		return nil // The managers are about to be treated as restored.
 	}
-	return s.copyHistories(ctx, topology, state.Data.Histories)
+	return k.copyHistories(ctx, topology, state.Data.Histories)
 }
 
-func (s *stores) copyHistories(ctx context.Context, topology *kv.Topology, histories rollout.Histories) error {
+func (k *Keeper) copyHistories(ctx context.Context, topology *kv.Topology, histories rollout.Histories) error {
 	ctx, cancel := context.WithTimeout(ctx, tellFor)
 	defer cancel()
 	for i, in := range topology.Shards {
@@ -77,10 +76,10 @@ func (s *stores) copyHistories(ctx context.Context, topology *kv.Topology, histo
 			continue
 		}
 		// A seal that a deploy has changed meanwhile is copied to at the next look.
-		if err := s.client.Reseal(ctx, i, in.Seal, encoded); err != nil && !errors.Is(err, kv.ErrSealBroken) {
+		if err := k.client.Reseal(ctx, i, in.Seal, encoded); err != nil && !errors.Is(err, kv.ErrSealBroken) {
 			return err
 		}
-		s.work.Ring()
+		k.work.Ring()
 	}
 	return nil
 }

@@ -1,4 +1,4 @@
-package manager
+package storekeeper
 
 import (
 	"context"
@@ -11,12 +11,12 @@ import (
 )
 
 // expire has the shards delete the records that are due, while this manager leads.
-func (s *stores) expire() {
+func (k *Keeper) expire() {
 	var walks sync.WaitGroup
 	defer walks.Wait()
 	running := map[walk.Expiry]context.CancelFunc{}
-	for leading := s.leaderState.ctx; sleep.For(leading, lookEvery); {
-		wanted := s.expiries()
+	for leading := k.ctx; sleep.For(leading, lookEvery); {
+		wanted := k.expiries()
 		for e, stop := range running {
 			if !slices.Contains(wanted, e) {
 				stop()
@@ -27,7 +27,7 @@ func (s *stores) expire() {
 			if running[e] == nil {
 				ctx, stop := context.WithCancel(leading)
 				running[e] = stop
-				walks.Go(func() { s.runExpiry(ctx, e) })
+				walks.Go(func() { k.runExpiry(ctx, e) })
 			}
 		}
 	}
@@ -35,9 +35,9 @@ func (s *stores) expire() {
 
 // expiries returns none while restored managers may have forgotten that one was made longer.
 // Each names the serving version, so the shards refuse it if they have seen a later one serve alone.
-func (s *stores) expiries() (expiries []walk.Expiry) {
-	state := s.leaderState.state()
-	if state.Restored || s.shards.Load() == nil {
+func (k *Keeper) expiries() (expiries []walk.Expiry) {
+	state := k.leader.Rollouts()
+	if state.Restored || k.shards.Load() == nil {
 		return nil
 	}
 	for table, keepFor := range state.Data.Expiries() {
@@ -46,10 +46,10 @@ func (s *stores) expiries() (expiries []walk.Expiry) {
 	return expiries
 }
 
-func (s *stores) runExpiry(ctx context.Context, e walk.Expiry) {
-	board, subject := &s.leaderState.notices, notice.Subject{Kind: "expiry_failing", Job: "expiry of " + e.Table}
+func (k *Keeper) runExpiry(ctx context.Context, e walk.Expiry) {
+	board, subject := k.leader.Notices, notice.Subject{Kind: "expiry_failing", Job: "expiry of " + e.Table}
 	defer board.Clear(subject)
-	e.Run(ctx, s.client, func(err error) {
+	e.Run(ctx, k.client, func(err error) {
 		if err == nil {
 			board.Clear(subject)
 		} else {

@@ -1,28 +1,24 @@
-package manager
+package storekeeper
 
 import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/placewell/placewell/internal/base/outcome"
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/manager/admin"
-	"github.com/placewell/placewell/internal/manager/rollout"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
-// rearrange answers admin.OpRearrange.
-func (r *leaderState) rearrange(ctx context.Context, change admin.Rearrangement) (*kv.Map, error) {
-	s := r.stores
-	s.editing.Lock()
-	defer s.editing.Unlock()
-	if s.unwitnessed() {
+// Rearrange answers admin.OpRearrange.
+func (k *Keeper) Rearrange(ctx context.Context, change admin.Rearrangement) (*kv.Map, error) {
+	k.Editing.Lock()
+	defer k.Editing.Unlock()
+	if k.unwitnessed() {
 		return nil, outcome.Refused(awaitingWitnesses)
 	}
-	topology, err := s.rediscover(ctx)
+	topology, err := k.rediscover(ctx)
 	if err != nil || topology.Map == nil {
 		return nil, cmp.Or(err, errors.New("the cluster has no store"))
 	}
@@ -38,10 +34,10 @@ func (r *leaderState) rearrange(ctx context.Context, change admin.Rearrangement)
 	if standing, err := awaited(topology, next == topology.Map); standing != nil || err != nil {
 		return standing, err
 	}
-	if err := cmp.Or(r.checkAllReadLists(), s.client.RequireRelease(ctx, next)); err != nil {
+	if err := cmp.Or(k.leader.CheckAllReadLists(), k.client.RequireRelease(ctx, next)); err != nil {
 		return nil, err
 	}
-	return next, s.replace(next, false)
+	return next, k.replace(next, false)
 }
 
 // awaited returns nothing if a change of the layout may begin. If it has begun, it returns the map, which is Moving until the end.
@@ -68,22 +64,4 @@ func awaited(topology *kv.Topology, begun bool) (*kv.Map, error) {
 		return topology.Map, nil
 	}
 	return nil, nil
-}
-
-// checkAllReadLists refuses a map that lists its slots while a member or a build of the previous release may need to read it.
-func (r *leaderState) checkAllReadLists() error {
-	const what = "removing a shard or moving a slot"
-	if err := r.requireMembersUpgraded(what); err != nil {
-		return err
-	}
-	builds := r.state().Builds()
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, build := range builds {
-		if known := r.releases[build.Origin]; known != nil && known.Program.Release == release.Previous {
-			return fmt.Errorf("%s needs every build that runs, or that a rollback can reach, to be built with %s, and that of version %d is built with %s; "+
-				"rollbacks reach the last %d deploys, and each `placewell deploy --again` counts", what, release.Current, build.Origin, release.Previous, rollout.MaxBuilds)
-		}
-	}
-	return nil
 }

@@ -1,4 +1,4 @@
-package manager
+package storekeeper
 
 import (
 	"context"
@@ -16,30 +16,44 @@ const restoringKey = records.Key[*uint64]("restoring")
 
 const restoringFault = "a restore from a continuous backup has not ended; if `placewell restore store` has stopped, run it again with --replace"
 
-// announceRestore serves admin.OpAnnounceRestore. A manager that is not upgraded must not hold up a restore, so it then notes nothing.
-func (r *leaderState) announceRestore(_ context.Context, none struct{}) (struct{}, error) {
-	shards := r.stores.shards.Load()
-	if shards == nil || !r.upgraded() {
+// AnnounceRestore serves admin.OpAnnounceRestore. A manager that is not upgraded must not hold up a restore, so it then notes nothing.
+func (k *Keeper) AnnounceRestore(_ context.Context, none struct{}) (struct{}, error) {
+	shards := k.shards.Load()
+	if shards == nil || !k.leader.Upgraded() {
 		return none, nil
 	}
-	return none, r.commit(restoringKey.Set(new(shards.Store())))
+	return none, k.leader.Commit(restoringKey.Set(new(shards.Store())))
 }
 
-func (s *stores) restoring() bool {
-	store, _ := restoringKey.Get(s.leaderState.group.State()) // It only chooses the advice.
-	shards := s.shards.Load()
+func (k *Keeper) restoring() bool {
+	store, _ := restoringKey.Get(k.leader.Log()) // It only chooses the advice.
+	shards := k.shards.Load()
 	return store != nil && shards != nil && *store == shards.Store()
 }
 
+// Health describes the store as it was last seen.
+func (k *Keeper) Health() admin.StoreHealth { return k.health(k.latest()) }
+
+// Check serves admin.OpCheckStore.
+func (k *Keeper) Check(ctx context.Context, _ struct{}) (admin.StoreHealth, error) {
+	topology, err := k.Discover(ctx)
+	return k.health(topology), err
+}
+
+// Replicas asks every store server for its state.
+func (k *Keeper) Replicas(ctx context.Context) [][]admin.Replica {
+	return admin.ShardHealth(ctx, k.leader.Dialer, k.client, k.Map())
+}
+
 // health describes the store by a topology, which may be nil.
-func (s *stores) health(topology *kv.Topology) (h admin.StoreHealth) {
-	if asking := s.unwitnessed(); topology == nil || asking {
-		return admin.StoreHealth{Reading: s.shards.Load() != nil, Asking: asking, Backup: s.backupHealth(s.topology.Load())}
+func (k *Keeper) health(topology *kv.Topology) (h admin.StoreHealth) {
+	if asking := k.unwitnessed(); topology == nil || asking {
+		return admin.StoreHealth{Reading: k.shards.Load() != nil, Asking: asking, Backup: k.backupHealth(k.topology.Load())}
 	}
-	state := s.leaderState.state()
+	state := k.leader.Rollouts()
 	h.Fault, h.Silence, h.Reading = topology.Fault(), topology.Silence(), inDispute(topology, state) || recalled(topology, state) != state
-	h.Stopped, h.Backup = topology.Stopped(), s.backupHealth(topology)
-	if s.restoring() {
+	h.Stopped, h.Backup = topology.Stopped(), k.backupHealth(topology)
+	if k.restoring() {
 		h.Fault, h.Restoring = restoringFault, true
 	}
 	err := state.Data.CheckReads(state.Serving.Build.Tables)

@@ -1,4 +1,4 @@
-package manager
+package storekeeper
 
 import (
 	"context"
@@ -18,32 +18,32 @@ import (
 // Only the command itself resumes a shard, so the operator's consent covers no later loss. If it
 // is interrupted, the shard is still stopped, and the next command begins another generation.
 
-// resume answers admin.OpBeginGeneration.
-func (s *stores) resume(ctx context.Context, asked admin.Generation) (uint64, error) {
-	s.editing.Lock()
-	defer s.editing.Unlock()
-	topology, err := s.discoverAll(ctx)
+// Resume answers admin.OpBeginGeneration.
+func (k *Keeper) Resume(ctx context.Context, asked admin.Generation) (uint64, error) {
+	k.Editing.Lock()
+	defer k.Editing.Unlock()
+	topology, err := k.discoverAll(ctx)
 	if err != nil {
 		return 0, err
 	}
-	generation, err := s.beginGeneration(ctx, topology, asked)
+	generation, err := k.beginGeneration(ctx, topology, asked)
 	return generation.Number, err
 }
 
-// discoverAll returns a topology in which every shard has answered or is empty. The caller holds s.editing.
-func (s *stores) discoverAll(ctx context.Context) (*kv.Topology, error) {
-	if s.unwitnessed() {
+// discoverAll returns a topology in which every shard has answered or is empty. The caller holds k.Editing.
+func (k *Keeper) discoverAll(ctx context.Context) (*kv.Topology, error) {
+	if k.unwitnessed() {
 		return nil, outcome.Refused(awaitingWitnesses)
 	}
-	topology, err := s.rediscover(ctx)
+	topology, err := k.rediscover(ctx)
 	if err == nil && topology.Silence() != "" {
 		return nil, outcome.Refused("every shard must answer, and %s", topology.Silence())
 	}
 	return topology, err
 }
 
-// beginGeneration logs a generation, and puts every shard in it that is not empty. The caller holds s.editing.
-func (s *stores) beginGeneration(ctx context.Context, topology *kv.Topology, asked admin.Generation) (next kv.Generation, _ error) {
+// beginGeneration logs a generation, and puts every shard in it that is not empty. The caller holds k.Editing.
+func (k *Keeper) beginGeneration(ctx context.Context, topology *kv.Topology, asked admin.Generation) (next kv.Generation, _ error) {
 	if topology.Map == nil {
 		return next, errors.New("the cluster has no store")
 	}
@@ -63,37 +63,37 @@ func (s *stores) beginGeneration(ctx context.Context, topology *kv.Topology, ask
 			shards = append(shards, i)
 		}
 	}
-	if err := s.client.RequireRelease(ctx, topology.Map); err != nil {
+	if err := k.client.RequireRelease(ctx, topology.Map); err != nil {
 		return next, err
 	}
-	number, err := s.leaderState.logGeneration(topology.Floor(), asked)
+	number, err := k.logGeneration(topology.Floor(), asked)
 	if err != nil {
 		return next, err
 	}
 	next = kv.Generation{Number: number, Began: kv.InstantOf(time.Now()), Map: topology.Map}
-	if err := s.client.Begin(ctx, next, shards, mayResume); err != nil {
+	if err := k.client.Begin(ctx, next, shards, mayResume); err != nil {
 		return next, err
 	}
-	if s.restoring() {
-		if err := s.leaderState.commit(restoringKey.Delete()); err != nil {
+	if k.restoring() {
+		if err := k.leader.Commit(restoringKey.Delete()); err != nil {
 			return next, err
 		}
 	}
-	_, err = s.rediscover(ctx)
+	_, err = k.rediscover(ctx)
 	return next, err
 }
 
 // logGeneration retires every version, and returns a number that is above them all and above floor.
-func (r *leaderState) logGeneration(floor uint64, asked admin.Generation) (uint64, error) {
-	r.deciding.Lock()
-	defer r.deciding.Unlock()
-	next := r.state().Restart(floor, string(asked.Cause), time.Now())
+func (k *Keeper) logGeneration(floor uint64, asked admin.Generation) (uint64, error) {
+	k.leader.Deciding.Lock()
+	defer k.leader.Deciding.Unlock()
+	next := k.leader.Rollouts().Restart(floor, string(asked.Cause), time.Now())
 	if asked.Cause == admin.Restored {
 		next = next.Recalled(time.Now(), historiesOfBackup(sealOf(kv.Inspection{Seal: asked.Seal}), next.Data.Histories))
 	}
-	if err := r.advance(next, nil); err != nil {
+	if err := k.leader.Advance(next); err != nil {
 		return 0, err
 	}
-	r.Logger.Warn("a generation of the store begins", "generation", next.Floor, "cause", asked.Cause)
+	k.leader.Logger.Warn("a generation of the store begins", "generation", next.Floor, "cause", asked.Cause)
 	return next.Floor, nil
 }

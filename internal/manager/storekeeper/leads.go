@@ -1,4 +1,4 @@
-package manager
+package storekeeper
 
 import (
 	"context"
@@ -19,27 +19,27 @@ import (
 const usageGrace = 500 * time.Millisecond
 
 // balanceLeads moves the shards' leads as package leads decides, while this manager leads.
-func (s *stores) balanceLeads() {
+func (k *Keeper) balanceLeads() {
 	var balancer leads.Balancer
-	ctx := s.leaderState.ctx
+	ctx := k.ctx
 	for next := time.Now(); sleep.For(ctx, time.Until(next)); {
 		next = time.Now().Add(kv.UsagePeriod)
 		var shards [][]string
-		if m := s.shards.Load(); m != nil {
+		if m := k.shards.Load(); m != nil {
 			shards = m.Shards
 		}
-		usage := s.readUsage(ctx, slices.Concat(shards...))
-		balancer.Unfit = s.leaderState.unfitToLead()
+		usage := k.readUsage(ctx, slices.Concat(shards...))
+		balancer.Unfit = k.leader.UnfitToLead()
 		for _, move := range balancer.Step(clock.Now(), shards, usage) {
-			s.handOver(ctx, move)
+			k.handOver(ctx, move)
 		}
-		s.avoidUnfit(ctx, shards, usage, balancer.Unfit)
-		s.noticeShortage(balancer.Short(clock.Now()))
+		k.avoidUnfit(ctx, shards, usage, balancer.Unfit)
+		k.noticeShortage(balancer.Short(clock.Now()))
 	}
 }
 
 // readUsage leaves out the servers that are silent, and those that refuse: PostgreSQL's have no lead.
-func (s *stores) readUsage(ctx context.Context, servers []string) map[string]kv.Usage {
+func (k *Keeper) readUsage(ctx context.Context, servers []string) map[string]kv.Usage {
 	ctx, cancel := context.WithTimeout(ctx, kv.UsagePeriod+usageGrace)
 	defer cancel()
 	var (
@@ -49,7 +49,7 @@ func (s *stores) readUsage(ctx context.Context, servers []string) map[string]kv.
 	)
 	for _, address := range servers {
 		asking.Go(func() {
-			if usage, err := s.client.Usage(ctx, address); err == nil {
+			if usage, err := k.client.Usage(ctx, address); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				all[address] = usage
@@ -60,11 +60,11 @@ func (s *stores) readUsage(ctx context.Context, servers []string) map[string]kv.
 	return all
 }
 
-func (s *stores) handOver(ctx context.Context, move leads.Move) {
+func (k *Keeper) handOver(ctx context.Context, move leads.Move) {
 	ctx, cancel := context.WithTimeout(ctx, usageGrace)
 	defer cancel()
-	log := s.leaderState.Logger.With("shard", move.Shard+1, "from", move.From, "to", move.To)
-	if err := s.client.HandOver(ctx, move.From, move.To); err != nil {
+	log := k.leader.Logger.With("shard", move.Shard+1, "from", move.From, "to", move.To)
+	if err := k.client.HandOver(ctx, move.From, move.To); err != nil {
 		log.Warn("a shard's lead could not move", "cause", err)
 		return
 	}
@@ -72,7 +72,7 @@ func (s *stores) handOver(ctx context.Context, move leads.Move) {
 }
 
 // avoidUnfit tells each leader of its unfit followers. It waits for no answer, since the next round repeats it.
-func (s *stores) avoidUnfit(ctx context.Context, shards [][]string, usage map[string]kv.Usage, unfit map[string]bool) {
+func (k *Keeper) avoidUnfit(ctx context.Context, shards [][]string, usage map[string]kv.Usage, unfit map[string]bool) {
 	for _, servers := range shards {
 		avoided := slices.DeleteFunc(slices.Clone(servers), func(address string) bool { return !unfit[address] })
 		leader := slices.IndexFunc(servers, func(address string) bool { return usage[address].Leading })
@@ -82,21 +82,21 @@ func (s *stores) avoidUnfit(ctx context.Context, shards [][]string, usage map[st
 		go func() {
 			ctx, cancel := context.WithTimeout(ctx, usageGrace)
 			defer cancel()
-			_ = s.client.Avoid(ctx, servers[leader], avoided)
+			_ = k.client.Avoid(ctx, servers[leader], avoided)
 		}()
 	}
 }
 
-func (s *stores) noticeShortage(shards []int) {
+func (k *Keeper) noticeShortage(shards []int) {
 	subject := notice.Subject{Kind: "store_needs_hosts"}
 	if len(shards) == 0 {
-		s.leaderState.notices.Clear(subject)
+		k.leader.Notices.Clear(subject)
 		return
 	}
 	var names []string
 	for _, shard := range shards {
 		names = append(names, fmt.Sprint("shard ", shard+1))
 	}
-	s.leaderState.notices.Raise(subject, "the store needs more hosts; add a shard on new ones, or move replicas to them with `placewell replace`. "+
+	k.leader.Notices.Raise(subject, "the store needs more hosts; add a shard on new ones, or move replicas to them with `placewell replace`. "+
 		"These have a leader that is short of CPU, and no replica with clearly more to spare: "+strings.Join(names, ", "))
 }

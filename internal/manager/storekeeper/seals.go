@@ -1,4 +1,4 @@
-package manager
+package storekeeper
 
 import (
 	"cmp"
@@ -69,15 +69,15 @@ func inDispute(topology *kv.Topology, state *rollout.State) bool {
 }
 
 // reseal replaces each shard's seal, provided that it is still the one in from.
-func (s *stores) reseal(ctx context.Context, from []kv.Inspection, change func(seal) seal) error {
-	defer s.work.Ring()
+func (k *Keeper) reseal(ctx context.Context, from []kv.Inspection, change func(seal) seal) error {
+	defer k.work.Ring()
 	for i := range from {
 		if from[i].Removed {
 			continue
 		}
 		next, err := records.Encode(change(sealOf(from[i])))
 		if err == nil {
-			err = s.client.Reseal(ctx, i, from[i].Seal, next)
+			err = k.client.Reseal(ctx, i, from[i].Seal, next)
 		}
 		if err != nil {
 			return err
@@ -94,8 +94,8 @@ func sealing(state *rollout.State) func(seal) seal {
 
 // sealNewest gives an empty shard that is being added the seal of those that will fill it, so that no table needs
 // to be read. It comes before any record, so a shard that goes back to before its seal has lost them all.
-func (s *stores) sealNewest(ctx context.Context, topology *kv.Topology) error {
-	newest, state := len(topology.Shards)-1, s.leaderState.state()
+func (k *Keeper) sealNewest(ctx context.Context, topology *kv.Topology) error {
+	newest, state := len(topology.Shards)-1, k.leader.Rollouts()
 	givers := &kv.Topology{Map: topology.Map, Shards: topology.Shards[:newest]}
 	unsealed := func(in kv.Inspection) bool { return !sealOf(in).Known && !in.Removed }
 	if newest == 0 || !topology.Shards[newest].Empty || slices.ContainsFunc(givers.Shards, unsealed) || inDispute(givers, state) {
@@ -105,10 +105,10 @@ func (s *stores) sealNewest(ctx context.Context, topology *kv.Topology) error {
 	if err != nil {
 		return err
 	}
-	if err := s.client.SetUpNewest(ctx, topology.Map); err != nil {
+	if err := k.client.SetUpNewest(ctx, topology.Map); err != nil {
 		return err
 	}
-	if err := s.client.Reseal(ctx, newest, nil, sealed); !errors.Is(err, kv.ErrSealBroken) {
+	if err := k.client.Reseal(ctx, newest, nil, sealed); !errors.Is(err, kv.ErrSealBroken) {
 		return err
 	}
 	return nil // A change of schema has sealed it meanwhile.
@@ -122,18 +122,18 @@ func unsealable(topology *kv.Topology) string {
 	return topology.Fault()
 }
 
-// doubt says why the catalog cannot yet be trusted to judge a build, or returns "".
+// Doubt says why the catalog cannot yet be trusted to judge a build, or returns "".
 // One that reads all that the serving build does can make nothing worse.
-func (s *stores) doubt(state *rollout.State, tables []schema.Table) string {
-	topology := s.latest()
+func (k *Keeper) Doubt(state *rollout.State, tables []schema.Table) string {
+	topology := k.latest()
 	switch {
-	case s.undecided() && topology != nil && topology.Silence() != "":
+	case k.undecided() && topology != nil && topology.Silence() != "":
 		return topology.Silence()
-	case s.undecided(), s.unwitnessed():
+	case k.undecided(), k.unwitnessed():
 		return awaitingWitnesses
 	case topology != nil && recalled(topology, state) != state:
 		return readingTables
-	case !relies(state, tables) || s.shards.Load() == nil:
+	case !relies(state, tables) || k.shards.Load() == nil:
 		return ""
 	case topology == nil:
 		return "the managers are asking the store's shards"
@@ -160,18 +160,18 @@ func reliesOnDisputed(topology *kv.Topology, state *rollout.State, tables []sche
 	})
 }
 
-// permit returns nil once next may be logged after state. The caller holds leaderState.deciding.
-func (s *stores) permit(state, next *rollout.State) error {
+// Permit returns nil once next may be logged after state. The caller holds Leader.Deciding.
+func (k *Keeper) Permit(state, next *rollout.State) error {
 	if queued := state.Active(); queued.Phase == rollout.Queued {
 		build, _ := state.Check(queued.Request) // Whether it passes is what may be in doubt.
-		if doubt := s.doubt(state, build.Tables); doubt != "" {
+		if doubt := k.Doubt(state, build.Tables); doubt != "" {
 			return errors.New(doubt)
 		}
 	}
-	if s.shards.Load() == nil || state.Data.Promised().Covers(next.Data.Promised()) {
+	if k.shards.Load() == nil || state.Data.Promised().Covers(next.Data.Promised()) {
 		return nil
 	}
-	topology := s.latest()
+	topology := k.latest()
 	if topology == nil {
 		return errors.New("the managers are asking the store's shards")
 	}
@@ -181,58 +181,57 @@ func (s *stores) permit(state, next *rollout.State) error {
 	if inDispute(topology, state) {
 		return errors.New(readingTables)
 	}
-	ctx, cancel := context.WithTimeout(s.leaderState.ctx, tellFor)
+	ctx, cancel := context.WithTimeout(k.ctx, tellFor)
 	defer cancel()
-	return s.reseal(ctx, slices.Clone(topology.Shards), sealing(next))
+	return k.reseal(ctx, slices.Clone(topology.Shards), sealing(next))
 }
 
-// settle gives the catalog a while to catch up with the store before a deploy is
+// AwaitCatalog gives the catalog a while to catch up with the store before a deploy is
 // judged by it. It returns the doubt that is left.
-func (s *stores) settle(ctx context.Context, request rollout.Request) (doubt string, err error) {
-	state := s.leaderState.state()
+func (k *Keeper) AwaitCatalog(ctx context.Context, request rollout.Request) (doubt string, err error) {
+	state := k.leader.Rollouts()
 	build, _ := state.Check(request)
 	if !relies(state, build.Tables) {
 		return "", nil
 	}
-	if _, err := s.discover(ctx); err != nil {
+	if _, err := k.Discover(ctx); err != nil {
 		return "", err
 	}
 	ctx, cancel := context.WithTimeout(ctx, auditWait)
 	defer cancel()
 	for {
-		looked := s.discovered.Next()
-		if doubt = s.doubt(s.leaderState.state(), build.Tables); doubt == "" || !sleep.AtMost(ctx, auditWait, looked) {
+		looked := k.discovered.Next()
+		if doubt = k.Doubt(k.leader.Rollouts(), build.Tables); doubt == "" || !sleep.AtMost(ctx, auditWait, looked) {
 			return doubt, nil
 		}
 	}
 }
 
 // audit reads the tables that are in dispute, and corrects the log and the seals.
-func (s *stores) audit(ctx context.Context) error {
-	if err := s.syncHistories(ctx); err != nil {
+func (k *Keeper) audit(ctx context.Context) error {
+	if err := k.syncHistories(ctx); err != nil {
 		return err
 	}
-	r := s.leaderState
-	before := r.state()
-	if topology := s.latest(); topology == nil || unsealable(topology) != "" || !inDispute(topology, before) {
+	before := k.leader.Rollouts()
+	if topology := k.latest(); topology == nil || unsealable(topology) != "" || !inDispute(topology, before) {
 		return nil
 	}
-	topology, err := s.discover(ctx)
+	topology, err := k.Discover(ctx)
 	if err != nil || unsealable(topology) != "" {
 		return err
 	}
 	// A change of schema that was sealed and not yet logged is no dispute.
-	r.deciding.Lock()
-	unchanged := r.state() == before
-	r.deciding.Unlock()
+	k.leader.Deciding.Lock()
+	unchanged := k.leader.Rollouts() == before
+	k.leader.Deciding.Unlock()
 	if !unchanged || !inDispute(topology, before) {
 		return nil
 	}
 	shards, mark := slices.Clone(topology.Shards), rand.Uint64()
-	if err := s.reseal(ctx, shards, func(old seal) seal { old.Survey = mark; return old }); err != nil {
+	if err := k.reseal(ctx, shards, func(old seal) seal { old.Survey = mark; return old }); err != nil {
 		return err
 	}
-	found, err := s.survey(ctx, topology, before)
+	found, err := k.survey(ctx, topology, before)
 	if err != nil {
 		return err
 	}
@@ -242,22 +241,22 @@ func (s *stores) audit(ctx context.Context) error {
 		return ctx.Err()
 	}
 
-	r.deciding.Lock()
-	defer r.deciding.Unlock()
-	next := r.state().Surveyed(found, before, time.Now())
-	if err := r.advance(next, nil); err != nil {
+	k.leader.Deciding.Lock()
+	defer k.leader.Deciding.Unlock()
+	next := k.leader.Rollouts().Surveyed(found, before, time.Now())
+	if err := k.leader.Advance(next); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, tellFor)
 	defer cancel()
-	return s.reseal(ctx, shards, sealing(next))
+	return k.reseal(ctx, shards, sealing(next))
 }
 
 // survey returns the sets of forms that the records of the disputed tables have.
-func (s *stores) survey(ctx context.Context, topology *kv.Topology, state *rollout.State) (schema.Holdings, error) {
+func (k *Keeper) survey(ctx context.Context, topology *kv.Topology, state *rollout.State) (schema.Holdings, error) {
 	tables, all := disputed(topology, state)
 	if all {
-		spaces, err := s.client.Spaces(ctx)
+		spaces, err := k.client.Spaces(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -266,7 +265,7 @@ func (s *stores) survey(ctx context.Context, topology *kv.Topology, state *rollo
 	slices.Sort(tables)
 	found, labels := schema.Holdings{}, labelsOf(topology, state)
 	for _, name := range slices.Compact(tables) {
-		sets, err := table.Survey(ctx, s.client, name)
+		sets, err := table.Survey(ctx, k.client, name)
 		if err != nil {
 			return nil, err
 		}

@@ -1,4 +1,4 @@
-package manager
+package storekeeper
 
 import (
 	"context"
@@ -33,33 +33,33 @@ type storedPlan struct {
 	Sealed []byte
 }
 
-// planBackup serves admin.OpPlanBackup.
-func (r *leaderState) planBackup(ctx context.Context, plan kv.BackupPlan) (none struct{}, _ error) {
-	defer r.stores.work.Ring()
-	shards := r.stores.shards.Load()
+// PlanBackup serves admin.OpPlanBackup.
+func (k *Keeper) PlanBackup(ctx context.Context, plan kv.BackupPlan) (none struct{}, _ error) {
+	defer k.work.Ring()
+	shards := k.shards.Load()
 	switch {
 	case plan == kv.BackupPlan{}:
-		return none, r.commit(backupKey.Delete())
-	case !r.upgraded():
+		return none, k.leader.Commit(backupKey.Delete())
+	case !k.leader.Upgraded():
 		return none, fmt.Errorf("a continuous backup needs every manager to run %s", release.Current)
 	case shards == nil:
 		return none, errors.New("the cluster has no store")
 	}
-	if err := r.stores.client.RequireEmbedded(ctx, shards); err != nil {
+	if err := k.client.RequireEmbedded(ctx, shards); err != nil {
 		return none, errors.New(err.Error()) // A refusal would be repeated without end.
 	}
-	sealed := r.Authority.Seal([]byte(plan.Target.SecretKey))
+	sealed := k.leader.Authority.Seal([]byte(plan.Target.SecretKey))
 	plan.Given, plan.Target.SecretKey = kv.InstantOf(time.Now()), ""
-	return none, r.commit(backupKey.Set(storedPlan{shards.Store(), plan, sealed}))
+	return none, k.leader.Commit(backupKey.Set(storedPlan{shards.Store(), plan, sealed}))
 }
 
 // backupPlan returns the plan, which is zero if there is none. An error says why it cannot be carried out.
-func (s *stores) backupPlan(shards *kv.Map) (kv.BackupPlan, error) {
-	stored, err := backupKey.Get(s.leaderState.group.State())
+func (k *Keeper) backupPlan(shards *kv.Map) (kv.BackupPlan, error) {
+	stored, err := backupKey.Get(k.leader.Log())
 	if err != nil || stored.Plan.Given == 0 {
 		return kv.BackupPlan{}, err
 	}
-	secret, err := s.leaderState.Authority.Unseal(stored.Sealed)
+	secret, err := k.leader.Authority.Unseal(stored.Sealed)
 	if err != nil || stored.Store != shards.Store() {
 		return stored.Plan, errors.New("it was started for another store, or under another manager.json; run `placewell backup start` again")
 	}
@@ -68,9 +68,9 @@ func (s *stores) backupPlan(shards *kv.Map) (kv.BackupPlan, error) {
 }
 
 // checkBackedUp refuses a new shard that would end the continuous backup, given one of its servers.
-func (s *stores) checkBackedUp(ctx context.Context, next *kv.Map, server string) error {
-	if plan, err := s.backupPlan(next); plan.Given != 0 && err == nil {
-		if d, _ := s.client.Describe(ctx, server); d.Database != "" { // It has just answered a probe.
+func (k *Keeper) checkBackedUp(ctx context.Context, next *kv.Map, server string) error {
+	if plan, err := k.backupPlan(next); plan.Given != 0 && err == nil {
+		if d, _ := k.client.Describe(ctx, server); d.Database != "" { // It has just answered a probe.
 			return errors.New("a PostgreSQL shard cannot be part of the continuous backup; run `placewell backup stop` first")
 		}
 	}
@@ -78,12 +78,12 @@ func (s *stores) checkBackedUp(ctx context.Context, next *kv.Map, server string)
 }
 
 // spreadBackupPlan gives every server the plan. If there is none, it says so to the servers of shards that think otherwise.
-func (s *stores) spreadBackupPlan(ctx context.Context) error {
-	topology := s.latest()
+func (k *Keeper) spreadBackupPlan(ctx context.Context) error {
+	topology := k.latest()
 	if topology == nil || topology.Map == nil {
 		return nil
 	}
-	plan, err := s.backupPlan(topology.Map)
+	plan, err := k.backupPlan(topology.Map)
 	if err != nil {
 		return nil //nolint:nilerr // Status shows it.
 	}
@@ -94,7 +94,7 @@ func (s *stores) spreadBackupPlan(ctx context.Context) error {
 		for _, address := range topology.Map.Shards[i] {
 			if plan.Given != 0 || in.Backup.Plan != 0 {
 				// A server that is away needs no plan, and a shard that has none shows in the backup's age.
-				calls.Go(func() { _ = s.client.PlanBackup(ctx, address, plan) })
+				calls.Go(func() { _ = k.client.PlanBackup(ctx, address, plan) })
 			}
 		}
 	}
@@ -103,11 +103,11 @@ func (s *stores) spreadBackupPlan(ctx context.Context) error {
 }
 
 // backupHealth returns nil if no continuous backup is planned.
-func (s *stores) backupHealth(topology *kv.Topology) *admin.BackupHealth {
+func (k *Keeper) backupHealth(topology *kv.Topology) *admin.BackupHealth {
 	if topology == nil || topology.Map == nil {
 		return nil
 	}
-	plan, err := s.backupPlan(topology.Map)
+	plan, err := k.backupPlan(topology.Map)
 	if plan.Given == 0 {
 		return nil
 	}
@@ -147,25 +147,25 @@ func judgeBackup(plan kv.BackupPlan, topology *kv.Topology, now time.Time) *admi
 	return h
 }
 
-// noteCopiedTable serves admin.OpNoteTable.
-func (r *leaderState) noteCopiedTable(ctx context.Context, table admin.CopiedTable) (none struct{}, _ error) {
-	r.deciding.Lock()
-	err := r.advance(r.state().Copied(table.Name, sealOf(kv.Inspection{Seal: table.Seal}).Histories[table.From]), nil)
-	r.deciding.Unlock()
+// NoteCopiedTable serves admin.OpNoteTable.
+func (k *Keeper) NoteCopiedTable(ctx context.Context, table admin.CopiedTable) (none struct{}, _ error) {
+	k.leader.Deciding.Lock()
+	err := k.leader.Advance(k.leader.Rollouts().Copied(table.Name, sealOf(kv.Inspection{Seal: table.Seal}).Histories[table.From]))
+	k.leader.Deciding.Unlock()
 	// The new history is being copied to the seals meanwhile.
 	for again := err == nil; again; again = errors.Is(err, kv.ErrSealBroken) {
-		err = r.stores.dispute(ctx, table.Name)
+		err = k.dispute(ctx, table.Name)
 	}
 	return none, err
 }
 
 // dispute makes the seals claim more of a table than the log does, so its records are read again.
-func (s *stores) dispute(ctx context.Context, table string) error {
-	topology, err := s.discover(ctx)
+func (k *Keeper) dispute(ctx context.Context, table string) error {
+	topology, err := k.Discover(ctx)
 	if err != nil {
 		return err
 	}
-	return s.reseal(ctx, slices.Clone(topology.Shards), func(old seal) seal {
+	return k.reseal(ctx, slices.Clone(topology.Shards), func(old seal) seal {
 		holds := schema.Holdings{}
 		maps.Copy(holds, old.Holds)
 		holds[table] = append(holds[table], []schema.Form{{}})
