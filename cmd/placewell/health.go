@@ -11,6 +11,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/manager/finder"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
@@ -27,7 +28,7 @@ type clusterStatus struct {
 // clusterStatus returns at least the managers' own states, with the error if none leads.
 func (o operator) clusterStatus(ctx context.Context) (s clusterStatus, err error) {
 	o.Patience = leaderWait
-	if s.Status, err = o.Status(ctx); errors.Is(err, admin.ErrOtherCluster) || errors.Is(err, pki.ErrRevoked) {
+	if s.Status, err = o.Status(ctx); errors.Is(err, finder.ErrOtherCluster) || errors.Is(err, pki.ErrRevoked) {
 		return s, err
 	} else if err != nil {
 		s.Managers = o.Replicas(ctx)

@@ -10,6 +10,7 @@ import (
 	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/manager/finder"
 	"github.com/placewell/placewell/internal/manager/storekeeper"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/pki"
@@ -31,7 +32,7 @@ func (r *leaderState) deployForOlder(ctx context.Context, d admin.Deploy) (admin
 // commands returns the operators' service.
 func (m *manager) commands(deploy func(*leaderState, context.Context, admin.Deploy) (admin.Rollout, error)) *rpc.Mux {
 	mux := rpc.NewMux()
-	admin.OpLeader.Handle(mux, m.whoLeads)
+	finder.OpLeader.Handle(mux, m.whoLeads)
 	m.tunnels.Handle(mux)
 	command(m, mux, admin.OpDeploy, deploy)
 	command(m, mux, admin.OpRollbackTo, (*leaderState).deploy)

@@ -13,6 +13,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/manager/finder"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -191,7 +192,7 @@ func TestAskingWhoLeadsBeginsANewSession(t *testing.T) {
 		conn := must(c.nodeDialer.Dial(t.Context(), c.addresses[0], rpc.Target{Role: pki.Manager, Service: control.FleetService}))(t)
 		defer conn.Close()
 		for _, name := range []string{"first", "second"} { // one session cannot change its name
-			must(admin.OpLeader.Call(t.Context(), conn, admin.Leadership{}))(t)
+			must(finder.OpLeader.Call(t.Context(), conn, finder.Leadership{}))(t)
 			must(control.TellStatus.Call(t.Context(), conn, newPuppet(name, c.memory).status()))(t)
 			if orders := must(control.WatchOrders.Call(t.Context(), conn, 0))(t); orders.Find(1).Release == nil {
 				t.Errorf("the %s session's orders are not whole: %+v", name, orders)

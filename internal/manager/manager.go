@@ -42,6 +42,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/presence"
 	"github.com/placewell/placewell/internal/cluster/tunnel"
 	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/manager/finder"
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/transport/pki"
@@ -97,7 +98,7 @@ type manager struct {
 	resigned time.Time
 	// leaderState is nil unless this manager leads.
 	leaderState atomic.Pointer[leaderState]
-	// leadership rings when the answer to admin.OpLeader may have changed.
+	// leadership rings when the answer to finder.OpLeader may have changed.
 	leadership sleep.Bell
 }
 
@@ -235,15 +236,15 @@ func (m *manager) leading() (*leaderState, error) {
 	return nil, outcome.Refused("manager %s does not lead", m.Address)
 }
 
-// whoLeads answers admin.OpLeader.
-func (m *manager) whoLeads(ctx context.Context, known admin.Leadership) (admin.Leadership, error) {
+// whoLeads answers finder.OpLeader.
+func (m *manager) whoLeads(ctx context.Context, known finder.Leadership) (finder.Leadership, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	for {
 		changed := m.leadership.Next()
 		status, _ := m.group.Status()
 		_, err := m.leading()
-		said := admin.Leadership{Leading: err == nil, Leader: status.Leader, Waiting: status.Waiting, Address: m.Address}
+		said := finder.Leadership{Leading: err == nil, Leader: status.Leader, Waiting: status.Waiting, Address: m.Address}
 		known.Address = m.Address // A caller of v0.6.0 does not send it back.
 		if !status.Bootstrapped {
 			said.Leader = m.Presence.Leader() // A spare shows the way to whoever knows only former managers.

@@ -12,7 +12,7 @@ import (
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
-	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/manager/finder"
 	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -33,7 +33,7 @@ func (m *manager) acceptNode(conn context.Context, _ rpc.Peer) rpc.Handler {
 	c := &nodeConn{manager: m, ctx: conn}
 	c.restart(conn)
 	mux := rpc.NewMux()
-	admin.OpLeader.Handle(mux, func(ctx context.Context, known admin.Leadership) (admin.Leadership, error) {
+	finder.OpLeader.Handle(mux, func(ctx context.Context, known finder.Leadership) (finder.Leadership, error) {
 		c.restart(ctx)
 		return m.whoLeads(ctx, known)
 	})

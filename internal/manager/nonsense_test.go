@@ -11,6 +11,7 @@ import (
 
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/manager/finder"
 	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
@@ -40,7 +41,7 @@ func TestNonsenseFromANodeStopsNothing(t *testing.T) {
 			_, err := control.TellStatus.Call(t.Context(), conn, status)
 			if left && err != nil && strings.Contains(err.Error(), fleet.ErrReplaced.Error()) {
 				// A machine that says it is leaving and then falls silent is forgotten. Like a node, it begins a new session.
-				must(admin.OpLeader.Call(t.Context(), conn, admin.Leadership{}))(t)
+				must(finder.OpLeader.Call(t.Context(), conn, finder.Leadership{}))(t)
 				_, err = control.TellStatus.Call(t.Context(), conn, status)
 				left = false
 			}

@@ -19,7 +19,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/cluster/notice"
-	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/manager/finder"
 	"github.com/placewell/placewell/internal/node/leasing"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
@@ -98,7 +98,7 @@ func (c *cluster) addPuppet(name string) *puppet {
 
 func (p *puppet) run(ctx context.Context, dialer *rpc.Dialer, managers []string) {
 	target := rpc.Target{Role: pki.Manager, Service: control.FleetService, Patience: rpc.Patience{Suspect: time.Second}}
-	admin.Finder{Dialer: dialer, Target: target, Managers: func() []string { return managers }}.Follow(ctx, p.follow, func(error) {})
+	finder.Finder{Dialer: dialer, Target: target, Managers: func() []string { return managers }}.Follow(ctx, p.follow, func(error) {})
 }
 
 // with runs use under the puppet's lock, and then has its status looked at.
@@ -112,7 +112,7 @@ func (p *puppet) with(use func()) {
 	}
 }
 
-func (p *puppet) follow(ctx context.Context, link admin.Link) error {
+func (p *puppet) follow(ctx context.Context, link finder.Link) error {
 	conn := link.Leader
 	p.with(func() { p.conn = conn })
 	told := p.status()

@@ -18,7 +18,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/enrol"
 	"github.com/placewell/placewell/internal/cluster/notice"
-	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/manager/finder"
 	"github.com/placewell/placewell/internal/node/supervisor"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
@@ -37,12 +37,12 @@ var toManager = rpc.Target{Role: pki.Manager, Service: control.FleetService, Pat
 
 // followManager stays connected to whichever manager leads, until ctx ends.
 func (n *node) followManager(ctx context.Context) {
-	finder := admin.Finder{Dialer: n.dialer, Target: toManager, Managers: n.config.Member.Managers}
+	managers := finder.Finder{Dialer: n.dialer, Target: toManager, Managers: n.config.Member.Managers}
 	// A cause that repeats, such as a name that is taken, is neither logged nor
 	// tried again at full speed.
 	var last string
 	var repeats time.Duration
-	finder.Follow(ctx, func(ctx context.Context, link admin.Link) error {
+	managers.Follow(ctx, func(ctx context.Context, link finder.Link) error {
 		n.setPath(link.Via)
 		n.link.Store(&link)
 		return n.session(ctx, link, func() {
@@ -90,7 +90,7 @@ func (n *node) noteReach(problem string) {
 }
 
 // session runs the link over one connection, until any call on it fails.
-func (n *node) session(ctx context.Context, link admin.Link, accepted func()) error {
+func (n *node) session(ctx context.Context, link finder.Link, accepted func()) error {
 	conn := link.Leader
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)

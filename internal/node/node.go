@@ -31,7 +31,7 @@ import (
 	"github.com/placewell/placewell/internal/gateway"
 	"github.com/placewell/placewell/internal/gateway/express"
 	"github.com/placewell/placewell/internal/gateway/ledger"
-	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/manager/finder"
 	"github.com/placewell/placewell/internal/node/leasing"
 	"github.com/placewell/placewell/internal/node/logbook"
 	"github.com/placewell/placewell/internal/node/reach"
@@ -80,7 +80,7 @@ type node struct {
 	changed            chan struct{}
 	leaving, connected atomic.Bool
 	// link is that of the latest session with a leading manager, or nil.
-	link atomic.Pointer[admin.Link]
+	link atomic.Pointer[finder.Link]
 	// saidFarewell is set while the last status sent says that the node is leaving and has no process.
 	saidFarewell atomic.Bool
 	// turnedAway is the gateway's count as of the last report. It outlasts a connection,

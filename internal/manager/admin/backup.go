@@ -229,8 +229,8 @@ func withScratch(use func(*blob.Store) error) error {
 func (c *Client) known() []string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.link.address == "" || slices.Contains(c.members(), c.link.address) {
+	if c.link.Address == "" || slices.Contains(c.members(), c.link.Address) {
 		return c.members()
 	}
-	return append([]string{c.link.address}, c.members()...)
+	return append([]string{c.link.Address}, c.members()...)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/manager/finder"
 	"github.com/placewell/placewell/internal/manager/planner"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/pki"
@@ -19,6 +20,9 @@ import (
 
 // DefaultPatience is how long a command goes on trying without an answer.
 const DefaultPatience = 30 * time.Second
+
+// askEvery is the pause before a question to the leader is repeated.
+const askEvery = 100 * time.Millisecond
 
 // Client gives commands to a cluster. It finds the leading manager, and follows
 // a change of leader in the middle of a command. One that it cannot reach, it reaches through
@@ -34,24 +38,14 @@ type Client struct {
 
 	mu sync.Mutex
 	// link keeps the leader's address after its connection has been dropped.
-	link answer
+	link finder.Path
 }
 
 // Close drops the connection to the leader.
 func (c *Client) Close() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.hangUp()
-}
-
-// hangUp is called with mu held.
-func (c *Client) hangUp() {
-	for _, conn := range []*rpc.Conn{c.link.conn, c.link.carrier} {
-		if conn != nil {
-			conn.Close()
-		}
-	}
-	c.link = answer{address: c.link.address}
+	c.link.Close()
 }
 
 // Status returns the state of the cluster.
@@ -117,7 +111,7 @@ func (c *Client) Stores(ctx context.Context) (*kv.Map, error) {
 func (c *Client) AddShard(ctx context.Context, servers []string) error {
 	stores, err := call(ctx, c, OpAddShard, servers)
 	for err == nil && stores.Moving {
-		if !sleep.For(ctx, probeEvery) {
+		if !sleep.For(ctx, askEvery) {
 			return ctx.Err()
 		}
 		stores, err = call(ctx, c, OpAddShard, servers) // It fails if a shard is lost meanwhile.
@@ -166,7 +160,7 @@ func (c *Client) withLeader(ctx context.Context, do func(conn *rpc.Conn, leader 
 		if giveUp.IsZero() {
 			giveUp = time.Now().Add(patience)
 		}
-		if time.Now().After(giveUp) || !sleep.For(ctx, probeEvery) {
+		if time.Now().After(giveUp) || !sleep.For(ctx, askEvery) {
 			return err
 		}
 	}
@@ -180,26 +174,31 @@ func unanswered(err error) bool {
 func (c *Client) connect(ctx context.Context, patience time.Duration) (*rpc.Conn, string, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.link.conn == nil {
+	if c.link.Conn == nil {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		target := rpc.Target{Role: pki.Manager, Service: Service}
-		managers := newLinks(Finder{Dialer: c.Dialer, Target: target, Managers: c.everyAddress})
-		found, err := managers.find(ctx, c.link.address, "")
-		managers.close(found.conn, found.carrier)
+		found, err := finder.Finder{Dialer: c.Dialer, Target: target, Managers: c.everyAddress}.Find(ctx, c.link.Address)
 		if err != nil {
 			return nil, "", err
 		}
 		c.link = found
 	}
-	return c.link.conn, c.link.address, nil
+	return c.link.Conn, c.link.Address, nil
 }
 
 func (c *Client) drop(conn *rpc.Conn) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	conn.Close()
-	if c.link.conn == conn {
-		c.hangUp()
+	if c.link.Conn == conn {
+		c.link.Close()
 	}
+}
+
+// dialer returns one that reaches the leader in the way that the client last did.
+func (c *Client) dialer() *rpc.Dialer {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.link.Dialer(c.Dialer)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/blob"
+	"github.com/placewell/placewell/internal/manager/finder"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -134,7 +135,7 @@ func whileLeading(ctx context.Context, conn *rpc.Conn, do func(context.Context) 
 	defer cancel(nil)
 	go func() {
 		for sleep.For(ctx, time.Second) {
-			if said, err := OpLeader.Call(ctx, conn, Leadership{}); err == nil && !said.Leading {
+			if said, err := finder.OpLeader.Call(ctx, conn, finder.Leadership{}); err == nil && !said.Leading {
 				cancel(deposed)
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/manager/finder"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -18,8 +19,8 @@ func TestAnUploadThatHangsFollowsTheLead(t *testing.T) {
 	client := &Client{Dialer: &rpc.Dialer{Credential: credential}}
 	for i := range int32(2) {
 		mux, server := rpc.NewMux(), &rpc.Server{Credential: credential}
-		OpLeader.Handle(mux, func(context.Context, Leadership) (Leadership, error) {
-			return Leadership{Leading: leader.Load() == i}, nil
+		finder.OpLeader.Handle(mux, func(context.Context, finder.Leadership) (finder.Leadership, error) {
+			return finder.Leadership{Leading: leader.Load() == i}, nil
 		})
 		OpDeploy.Handle(mux, func(context.Context, Deploy) (Rollout, error) { return Rollout{State: Done}, nil })
 		server.Handle(Service, []pki.Role{pki.Manager}, mux.Accept)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/store/kv"
@@ -68,7 +69,8 @@ func (c *Client) Replace(ctx context.Context, old, fresh string) error {
 		return err
 	}
 	// Finding the leader also finds a path to it. If there is none, the group says why.
-	if _, _, err := c.connect(ctx, busyTime); err == nil {
+	const patience = 3 * time.Second
+	if _, _, err := c.connect(ctx, patience); err == nil {
 		if err := c.checkReplacement(ctx, role, members, old, fresh); err != nil {
 			return err
 		}

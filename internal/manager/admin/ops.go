@@ -16,11 +16,6 @@ const Service = "admin"
 // The ops of Service. Each may be repeated safely, so after a refusal or an
 // unknown outcome a client finds the leader again and repeats it.
 const (
-	// OpLeader is answered by every manager, also on the service for nodes. It
-	// waits a moment for an answer that differs from the one given. From a node,
-	// it also ends the session that the connection has carried so far.
-	OpLeader = rpc.Op[Leadership, Leadership](101)
-
 	OpDeploy   = rpc.Op[Deploy, Rollout](1)
 	OpAwait    = rpc.Op[Rollout, Rollout](2) // returns when it differs from the one given
 	OpAbort    = rpc.Op[uint64, Rollout](3)
@@ -61,15 +56,6 @@ const MostRemoved = 1000
 type Document struct {
 	Type string
 	Body []byte
-}
-
-// Leadership is a manager's word on who leads.
-type Leadership struct {
-	Leading bool
-	// Leader is the leader's address, if one is known, and Waiting why none is.
-	Leader, Waiting string
-	// Address is the manager's own. One of v0.6.0 gives none.
-	Address string `cbor:",omitempty"`
 }
 
 // Deploy asks for a new version.

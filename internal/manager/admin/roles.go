@@ -5,12 +5,13 @@ import (
 	"slices"
 
 	"github.com/placewell/placewell/internal/cluster/tunnel"
+	"github.com/placewell/placewell/internal/manager/finder"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
 // viewerOps are open to every operator. None changes the cluster, or returns settings or records.
 var viewerOps = []uint16{
-	uint16(OpLeader), uint16(OpStatus), uint16(OpHistory), uint16(OpAwait), uint16(OpExplain), uint16(OpGateways),
+	uint16(finder.OpLeader), uint16(OpStatus), uint16(OpHistory), uint16(OpAwait), uint16(OpExplain), uint16(OpGateways),
 	uint16(OpStores), uint16(OpTables), uint16(OpCheckStore), uint16(OpDashboard), uint16(OpTraffic), uint16(OpManagers),
 }
 

@@ -92,7 +92,7 @@ func (c *Client) FormShards(ctx context.Context, shards int, progress func(waiti
 			last = forming.Waiting
 			progress(last)
 		}
-		if !sleep.For(ctx, probeEvery) {
+		if !sleep.For(ctx, askEvery) {
 			return context.Cause(ctx)
 		}
 	}
@@ -104,8 +104,8 @@ func (c *Client) PresentManagers(ctx context.Context) (present Addresses) {
 	defer cancel()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.link.conn != nil {
-		present, _ = OpManagers.Call(ctx, c.link.conn, struct{}{})
+	if c.link.Conn != nil {
+		present, _ = OpManagers.Call(ctx, c.link.Conn, struct{}{})
 	}
 	return present
 }

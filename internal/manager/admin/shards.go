@@ -134,7 +134,7 @@ func (c *Client) awaitStore(ctx context.Context, done func(StoreHealth) bool) (S
 		if err != nil || done(health) {
 			return health, err
 		}
-		if !sleep.For(ctx, probeEvery) {
+		if !sleep.For(ctx, askEvery) {
 			return health, ctx.Err()
 		}
 	}

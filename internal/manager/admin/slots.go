@@ -33,7 +33,7 @@ func (c *Client) Rearrange(ctx context.Context, change Rearrangement) error {
 			return fmt.Errorf("this command needs every manager to run %s", release.Current)
 		case err != nil || !stores.Moving:
 			return err
-		case !sleep.For(ctx, probeEvery):
+		case !sleep.For(ctx, askEvery):
 			return ctx.Err()
 		}
 		layout = stores.Layout()

@@ -1,4 +1,4 @@
-package admin
+package finder
 
 import (
 	"context"
@@ -122,14 +122,4 @@ func (l *links) direct(ctx context.Context, leader string) answer {
 		return answer{address: leader, conn: conn}
 	}
 	return answer{}
-}
-
-// dialer returns one that reaches the leader in the way that the client last did.
-func (c *Client) dialer() *rpc.Dialer {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.link.carrier == nil {
-		return c.Dialer
-	}
-	return through(c.Dialer, c.link.carrier, c.link.address)
 }

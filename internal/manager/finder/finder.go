@@ -1,4 +1,5 @@
-package admin
+// Package finder connects nodes and operators to the leading manager, directly or through a follower.
+package finder
 
 import (
 	"cmp"
@@ -28,11 +29,59 @@ const (
 	probeEvery = 100 * time.Millisecond
 )
 
+// OpLeader is answered by every manager, on the services for nodes and for operators. It
+// waits a moment for an answer that differs from the one given. From a node,
+// it also ends the session that the connection has carried so far.
+const OpLeader = rpc.Op[Leadership, Leadership](101)
+
+// Leadership is a manager's word on who leads.
+type Leadership struct {
+	Leading bool
+	// Leader is the leader's address, if one is known, and Waiting why none is.
+	Leader, Waiting string
+	// Address is the manager's own. One of v0.6.0 gives none.
+	Address string `cbor:",omitempty"`
+}
+
 // A Finder connects to a service of the leading manager.
 type Finder struct {
 	Dialer   *rpc.Dialer
 	Target   rpc.Target
 	Managers func() []string
+}
+
+// A Path is a connection to the leader.
+type Path struct {
+	Address string
+	Conn    *rpc.Conn
+	// carrier is the connection to the follower whose tunnel carries Conn, or nil.
+	carrier *rpc.Conn
+}
+
+// Find returns a path, which the caller must close. It first asks hint, unless that is "".
+func (f Finder) Find(ctx context.Context, hint string) (Path, error) {
+	managers := newLinks(f)
+	found, err := managers.find(ctx, hint, "")
+	managers.close(found.conn, found.carrier)
+	return Path{found.address, found.conn, found.carrier}, err
+}
+
+// Close ends the path's connections, and leaves only its Address.
+func (p *Path) Close() {
+	for _, conn := range []*rpc.Conn{p.Conn, p.carrier} {
+		if conn != nil {
+			conn.Close()
+		}
+	}
+	*p = Path{Address: p.Address}
+}
+
+// Dialer returns one that reaches the leader as the path does, and all others as d does.
+func (p *Path) Dialer(d *rpc.Dialer) *rpc.Dialer {
+	if p.carrier == nil {
+		return d
+	}
+	return through(d, p.carrier, p.Address)
 }
 
 // find asks hint or a random manager, and whomever that names, until one leads or
