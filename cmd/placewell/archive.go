@@ -209,7 +209,6 @@ func restoreTableCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		defer store.Close()
 		return flags.withPast(ctx, o.args[1], func(past *restore.Past, _ *archive.Archive, _ archive.Catalog) error {
 			// Even if the copy is cut short, no deploy may take the table for new, and its indexes for complete.
 			if err := o.NoteTable(ctx, admin.CopiedTable{Name: *as}); err != nil {

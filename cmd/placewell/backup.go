@@ -45,7 +45,6 @@ func backupCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		defer store.Close()
 		var records int
 		err = writeBackup(ctx, o.args[0], store.Backup, func(backup io.Reader) (_ bool, err error) {
 			records, err = kv.CountRecords(backup)
@@ -151,7 +150,6 @@ func restoreStoreCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		defer store.Close()
 		if err := load(ctx, o, store); err != nil {
 			return err
 		}

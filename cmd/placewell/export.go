@@ -62,7 +62,6 @@ the export. For the whole store at one instant, use "placewell backup store".`,
 		if err != nil {
 			return err
 		}
-		defer store.Close()
 		if counter {
 			return exportCounter(ctx, store, table.Name, o.out)
 		}

@@ -36,7 +36,6 @@ func lookupCommand() *cobra.Command {
 		if err != nil {
 			return keyStory{}, err
 		}
-		defer store.Close()
 		chain, err := ledger.Inspect(ctx, store, ledger.Key(*caller, key))
 		if err != nil {
 			return keyStory{}, err

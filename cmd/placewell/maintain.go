@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"strconv"
 	"strings"
 	"time"
@@ -148,11 +147,9 @@ func locate(stores *kv.Map, key string) ([]string, error) {
 
 // awaitStores waits for servers that may have been started only a moment ago.
 func (o operator) awaitStores(ctx context.Context, servers []string) error {
-	store := kv.NewClient(o.Dialer, 0)
-	defer store.Close()
 	for _, address := range servers {
 		for shown := false; ; shown = true {
-			_, err := store.Describe(ctx, address)
+			_, err := o.shards.Describe(ctx, address)
 			if err == nil {
 				break
 			}
@@ -175,15 +172,14 @@ func (o operator) stores(ctx context.Context) (*kv.Map, error) {
 	return stores, err
 }
 
-// store returns a client of the store, which the caller must close.
+// store returns a client of the store.
 func (o operator) store(ctx context.Context) (*kv.Client, error) {
 	stores, err := o.stores(ctx)
 	if err != nil {
 		return nil, err
 	}
-	client := kv.NewClient(o.Dialer, rand.Uint64())
-	client.SetMap(stores)
-	return client, nil
+	o.shards.SetMap(stores)
+	return o.shards, nil
 }
 
 func replaceCommand() *cobra.Command {

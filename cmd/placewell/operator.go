@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 
 	"github.com/placewell/placewell/internal/cluster/enrol"
 	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -32,6 +34,8 @@ type operator struct {
 	*admin.Client
 	args []string
 	out  io.Writer
+	// shards has no map until store has been called.
+	shards *kv.Client
 }
 
 // operate makes cmd an operator's command: one that needs a credential whose role allows it.
@@ -54,7 +58,9 @@ func operate(cmd *cobra.Command, run func(context.Context, operator) error) *cob
 			fmt.Fprintf(cmd.ErrOrStderr(), "warning: %s expires on %s; make another with `placewell credential`\n", credential, ends.Format(time.DateOnly))
 		}
 		recallManagers(client, credential)
-		err = operator{client, args, cmd.OutOrStdout()}.audited(cmd, run)
+		shards := kv.NewClient(client.Dialer, rand.Uint64())
+		defer shards.Close()
+		err = operator{client, args, cmd.OutOrStdout(), shards}.audited(cmd, run)
 		if unsaved := rememberManagers(cmd.Context(), client, credential); unsaved != nil {
 			fmt.Fprintf(cmd.ErrOrStderr(), "warning: cannot save the managers' present addresses; list them in %s: %v\n", credential, unsaved)
 		}

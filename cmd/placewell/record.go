@@ -56,7 +56,6 @@ Without a key, list a few keys. "placewell export" prints them all.`,
 		if err != nil {
 			return r, err
 		}
-		defer store.Close()
 		err = patiently(ctx, func(ctx context.Context) error {
 			if len(o.args) == 1 {
 				return r.listKeys(ctx, store)

@@ -84,13 +84,11 @@ func hotSlotsCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		store := kv.NewClient(o.Dialer, 0)
-		defer store.Close()
 		var asking errgroup.Group
 		shards := make([]shardHeat, len(stores.Present()))
 		for i, shard := range stores.Present() {
 			asking.Go(func() error {
-				heat, err := store.Heat(ctx, stores.Shards[shard])
+				heat, err := o.shards.Heat(ctx, stores.Shards[shard])
 				shards[i] = shardHeat{shard + 1, heat}
 				return err
 			})

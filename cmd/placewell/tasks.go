@@ -53,7 +53,6 @@ func taskListCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		defer store.Close()
 		tasks := []listedTask{}
 		err = queue.Selection{Kind: o.args[0], State: *state}.Each(ctx, store, func(t queue.Task) bool {
 			listed := listedTask{ID: t.ID, Time: t.Time.Time(), Attempts: t.Attempts, Cause: t.Cause}
@@ -113,7 +112,6 @@ func changeTasks(cmd *cobra.Command, state *queue.State, done string, change tas
 		if err != nil {
 			return err
 		}
-		defer store.Close()
 		found, err := change(ctx, o, store, tasks)
 		fmt.Fprintf(o.out, "%s tasks %s: %d\n", *state, done, found)
 		if err == nil && found < len(tasks.IDs) {
@@ -136,7 +134,6 @@ All the others then run, now or at their time. Tasks that were sent since are ne
 		if err != nil {
 			return err
 		}
-		defer store.Close()
 		return queue.Resume(ctx, store)
 	})
 }
@@ -155,7 +152,7 @@ func stateFlag(cmd *cobra.Command, states ...queue.State) *queue.State {
 	return &state
 }
 
-// tasks returns the table of the kind of task that the command names, and a client that the caller must close.
+// tasks returns the table of the kind of task that the command names, and a client of the store.
 func (o operator) tasks(ctx context.Context) (table schema.Summary, _ *kv.Client, _ error) {
 	tables, err := o.Tables(ctx)
 	if err != nil {

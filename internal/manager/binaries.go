@@ -16,6 +16,8 @@ import (
 // binariesService is where the leader asks other managers to hold a binary.
 const binariesService = "binaries"
 
+var toHolder = rpc.Target{Role: pki.Manager, Service: binariesService, ByName: true}
+
 // opHold returns once the manager has durably stored a binary.
 const opHold = rpc.Op[holdRequest, struct{}](1)
 
@@ -77,12 +79,7 @@ func (m *manager) askToHold(ctx context.Context, address, hash string) error {
 	if address == m.Address {
 		return nil
 	}
-	conn, err := m.Dialer.Dial(ctx, address, rpc.Target{Role: pki.Manager, Service: binariesService, ByName: true})
-	if err == nil {
-		defer conn.Close()
-		_, err = opHold.Call(ctx, conn, holdRequest{hash, m.Address})
-	}
-	if err != nil {
+	if _, err := opHold.CallOnce(ctx, m.Dialer, address, toHolder, holdRequest{hash, m.Address}); err != nil {
 		return fmt.Errorf("%s: %w", address, err)
 	}
 	return nil

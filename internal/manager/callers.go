@@ -85,10 +85,8 @@ func (r *leaderState) changesCallerHeader(header string) bool {
 			origins = append(origins, state.BuildOf(queued.Request).Origin)
 		}
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
 	return slices.ContainsFunc(origins, func(origin control.Version) bool {
-		before := r.releases[origin]
+		before := r.release(origin)
 		return before != nil && !strings.EqualFold(before.Program.CallerHeader, header)
 	})
 }

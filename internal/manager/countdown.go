@@ -81,9 +81,5 @@ func (c *countdownBatcher) run(batch *countdownBatch, green control.Version) {
 	c.mu.Unlock()
 	ctx, cancel := context.WithTimeout(context.Background(), lease.Lead)
 	defer cancel()
-	conn, err := c.leaders.Get(ctx, c.leader())
-	if err == nil {
-		batch.countdown, err = lease.Count.Call(ctx, conn, green)
-	}
-	batch.err = err
+	batch.countdown, batch.err = lease.Count.CallPooled(ctx, c.leaders, c.leader(), green)
 }

@@ -125,9 +125,7 @@ func (r *leaderState) submit(request rollout.Request, release control.Release) (
 // checkRepeat returns nil if d asks for what known was given, so that known's outcome is d's.
 // A deploy that names its settings repeats only a rollout that is known to have those.
 func (r *leaderState) checkRepeat(known rollout.Rollout, d admin.Deploy) error {
-	r.mu.Lock()
-	kept := r.releases[known.Build.Origin]
-	r.mu.Unlock()
+	kept := r.release(known.Build.Origin)
 	switch {
 	case known.Rollback || known.Build.Binary != d.Release.Binary:
 		return idInUse(known)

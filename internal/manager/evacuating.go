@@ -87,10 +87,7 @@ func (r *leaderState) leaveDrainedZone(view heal.View) {
 	drained := func(address string) bool {
 		return slices.Contains(r.controls.Load().DrainedZones, view.Servers[address].Zone)
 	}
-	r.mu.Lock()
-	cutting := r.driver.Scheduled() // An election at the cut would hold requests.
-	r.mu.Unlock()
-	if cutting || !drained(r.Address) {
+	if r.cutting() || !drained(r.Address) {
 		return
 	}
 	for _, m := range view.Groups[0].Members {

@@ -127,22 +127,15 @@ func (h *healer) awaitsUpgrade(view heal.View) bool {
 	ctx, cancel := context.WithTimeout(h.ctx, presence.Every/4)
 	defer cancel()
 	unpolled := slices.DeleteFunc(h.stores.Servers(), func(address string) bool { return view.Servers[address].Up })
-	earlier := make([]bool, len(unpolled))
-	var asking sync.WaitGroup
-	for i, address := range unpolled {
-		asking.Go(func() {
-			runs, err := h.stores.Release(ctx, address)
-			earlier[i] = err == nil && runs < release.Current
-		})
-	}
-	asking.Wait()
-	for i, address := range unpolled {
-		if server, listed := view.Servers[address]; listed && earlier[i] {
+	earlier := h.stores.Releases(ctx, unpolled)
+	maps.DeleteFunc(earlier, func(_ string, runs release.Number) bool { return runs >= release.Current })
+	for address := range earlier {
+		if server, listed := view.Servers[address]; listed {
 			server.Up = true
 			view.Servers[address] = server
 		}
 	}
-	return !h.upgraded() || slices.Contains(earlier, true) ||
+	return !h.upgraded() || len(earlier) > 0 ||
 		slices.ContainsFunc(h.fleet.Snapshot().Nodes, func(n fleet.Node) bool { return n.Up && n.Machine.Release < release.Current })
 }
 

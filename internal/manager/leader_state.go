@@ -220,6 +220,20 @@ func (r *leaderState) state() *rollout.State {
 	return r.driver.State()
 }
 
+// release returns that of the build with the given origin, or nil if the log no longer has it.
+func (r *leaderState) release(origin control.Version) *control.Release {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.releases[origin]
+}
+
+// cutting reports whether a cut is scheduled. An election would then hold requests.
+func (r *leaderState) cutting() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.driver.Scheduled()
+}
+
 // advance logs next in place of the present state, with the release of a new
 // build if there is one, and deletes those of builds that can no longer run.
 // The caller holds r.deciding.

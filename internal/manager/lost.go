@@ -23,14 +23,9 @@ const salvageFrom = 3
 func (m *manager) lost(ctx context.Context, hash string, others []string) bool {
 	lacking := 0
 	for _, address := range others {
-		conn, err := m.Dialer.Dial(ctx, address, rpc.Target{Role: pki.Manager, Service: binariesService, ByName: true})
-		if err != nil {
-			continue
-		}
-		if has, err := opHas.Call(ctx, conn, hash); err == nil && !has {
+		if has, err := opHas.CallOnce(ctx, m.Dialer, address, toHolder, hash); err == nil && !has {
 			lacking++
 		}
-		conn.Close()
 	}
 	return lacking > (len(others)+1)/2
 }

@@ -134,11 +134,7 @@ func (v *revoker) exchange(ctx context.Context, pool *rpc.Pool, address string) 
 	if address == v.Address {
 		return v.blocklist.Add(nil)
 	}
-	conn, err := pool.Get(ctx, address)
-	if err != nil {
-		return err
-	}
-	theirs, err := enrol.Exchange.Call(ctx, conn, v.Credential.Revocations())
+	theirs, err := enrol.Exchange.CallPooled(ctx, pool, address, v.Credential.Revocations())
 	v.Credential.Revoke(theirs)
 	return err
 }

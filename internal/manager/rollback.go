@@ -99,9 +99,7 @@ func (r *leaderState) aimAt(state *rollout.State, request rollout.Request, withS
 	if err := r.checkLibrary(request.Target); err != nil {
 		return a, fmt.Errorf("the build of version %d cannot be restored: %w", request.Target, err)
 	}
-	r.mu.Lock()
-	earlier, serving := r.releases[request.Target], r.releases[state.Serving.Build.Origin]
-	r.mu.Unlock()
+	earlier, serving := r.release(request.Target), r.release(state.Serving.Build.Origin)
 	build := state.BuildOf(request)
 	if earlier == nil || serving == nil || build.Origin == 0 {
 		return a, fmt.Errorf("the build of version %d serves now; `placewell abort` drops a rollback that is leaving it", request.Target)
@@ -167,9 +165,7 @@ func (r *leaderState) twins(a, b rollout.Build) bool {
 }
 
 func (r *leaderState) settingsOf(origin control.Version) []byte {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if release := r.releases[origin]; release != nil {
+	if release := r.release(origin); release != nil {
 		return release.Config
 	}
 	return nil
@@ -183,9 +179,7 @@ func (r *leaderState) changedSettings(request rollout.Request, release *control.
 	}
 	state := r.state()
 	_, from := state.NextSettings()
-	r.mu.Lock()
-	before := r.releases[from]
-	r.mu.Unlock()
+	before := r.release(from)
 	none := &control.Release{}
 	return fmt.Sprintf("%.*s", maxNote, changesBetween(cmp.Or(before, none), cmp.Or(release, none)))
 }

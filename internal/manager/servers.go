@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/fanout"
 	"github.com/placewell/placewell/internal/cluster/presence"
 	"github.com/placewell/placewell/internal/manager/heal"
 	"github.com/placewell/placewell/internal/manager/records"
@@ -95,30 +96,17 @@ func (d *directory) greeters() map[string]knownServer {
 func (d *directory) poll(ctx context.Context, servers map[string]knownServer, order func(address string) presence.Order) map[string]*presence.Report {
 	ctx, cancel := context.WithTimeout(ctx, presence.Every)
 	defer cancel()
-	var (
-		asking  sync.WaitGroup
-		mu      sync.Mutex
-		reports = map[string]*presence.Report{}
-	)
-	for address, known := range servers {
+	return fanout.Answers(slices.Collect(maps.Keys(servers)), func(address string) (*presence.Report, error) {
 		pool := d.stores
-		if known.Manager {
+		if servers[address].Manager {
 			pool = d.managers
 		}
-		asking.Go(func() {
-			conn, err := pool.Get(ctx, address)
-			if err != nil {
-				return
-			}
-			if report, err := presence.OpPoll.Call(ctx, conn, order(address)); err == nil && report.Address == address {
-				mu.Lock()
-				defer mu.Unlock()
-				reports[address] = &report
-			}
-		})
-	}
-	asking.Wait()
-	return reports
+		report, err := presence.OpPoll.CallPooled(ctx, pool, address, order(address))
+		if err == nil && report.Address != address {
+			err = fmt.Errorf("the server there is %s", report.Address)
+		}
+		return &report, err
+	})
 }
 
 // describeServer joins what was known of a server to its report, which is nil if it gave none.

@@ -11,6 +11,7 @@ import (
 	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/manager/planner"
@@ -191,4 +192,9 @@ func (r *leaderState) awaitFleet(ctx context.Context) fleet.Snapshot {
 			return snapshot
 		}
 	}
+}
+
+func (r *leaderState) tables(context.Context, struct{}) ([]schema.Summary, error) {
+	state := r.state()
+	return state.Data.Summaries(state.Serving.Version), nil
 }

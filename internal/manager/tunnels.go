@@ -37,10 +37,7 @@ func (r *leaderState) watchPaths() {
 		if busiest <= direct {
 			wellPlaced = time.Now()
 		}
-		r.mu.Lock()
-		cutting := r.driver.Scheduled() // An election at the cut would hold requests.
-		r.mu.Unlock()
-		if !cutting && time.Since(wellPlaced) >= resignAfter {
+		if !r.cutting() && time.Since(wellPlaced) >= resignAfter {
 			r.resign(resignEvery, fmt.Sprintf("%d of %d machines had no direct path to it", tunnelled, tunnelled+direct))
 		}
 	}

@@ -96,9 +96,7 @@ func (r *leaderState) requireMembersUpgraded(what string) error {
 
 // checkLibrary returns an error if the library of a build that the log holds is refused.
 func (r *leaderState) checkLibrary(origin control.Version) error {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if build := r.releases[origin]; build != nil {
+	if build := r.release(origin); build != nil {
 		return build.Program.CheckLibrary()
 	}
 	return nil
@@ -111,10 +109,8 @@ func (r *leaderState) checkAllReadLists() error {
 		return err
 	}
 	builds := r.state().Builds()
-	r.mu.Lock()
-	defer r.mu.Unlock()
 	for _, build := range builds {
-		if known := r.releases[build.Origin]; known != nil && known.Program.Release == release.Previous {
+		if known := r.release(build.Origin); known != nil && known.Program.Release == release.Previous {
 			return fmt.Errorf("%s needs every build that runs, or that a rollback can reach, to be built with %s, and that of version %d is built with %s; "+
 				"rollbacks reach the last %d deploys, and each `placewell deploy --again` counts", what, release.Current, build.Origin, release.Previous, rollout.MaxBuilds)
 		}

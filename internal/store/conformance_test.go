@@ -263,7 +263,7 @@ func (s subject) testScan(t *testing.T) {
 	must.Pass(t, s.Scan(t.Context(), "scan", list(&all)))
 	for _, at := range []int{0, 700, 1400, 1499} {
 		var rest []string
-		must.Pass(t, s.ScanAfter(t.Context(), kv.Key{Space: "scan", Name: all[at]}, list(&rest)))
+		must.Pass(t, kv.ScanFrom(t.Context(), s, kv.ListAfter(kv.Key{Space: "scan", Name: all[at]}), list(&rest)))
 		if !slices.Equal(rest, all[at+1:]) {
 			t.Errorf("%d records follow number %d of %d", len(rest), at+1, len(all))
 		}

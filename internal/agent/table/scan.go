@@ -67,7 +67,7 @@ func (o *operation) scan(ctx context.Context, space, cursor string, limit int, a
 	case cursor == "":
 		err = o.config.Store.Scan(ctx, space, visit)
 	case valid:
-		err = o.config.Store.ScanAfter(ctx, kv.Key{Space: space, Name: after}, visit)
+		err = kv.ScanFrom(ctx, o.config.Store, kv.ListAfter(kv.Key{Space: space, Name: after}), visit)
 	default:
 		err = ErrBadCursor
 	}

@@ -176,12 +176,7 @@ func (m Member) ask(ctx context.Context, sponsor *pki.Credential, role pki.Role)
 func callOnce[Req, Resp any](ctx context.Context, dialer *rpc.Dialer, address, service string, op rpc.Op[Req, Resp], r Req) (reply Resp, err error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	conn, err := dialer.Dial(ctx, address, rpc.Target{Role: pki.Manager, Service: service})
-	if err != nil {
-		return reply, err
-	}
-	defer conn.Close()
-	return op.Call(ctx, conn, r)
+	return op.CallOnce(ctx, dialer, address, rpc.Target{Role: pki.Manager, Service: service}, r)
 }
 
 // SelfSigned returns a manager's credential, and keeps it fresh until ctx ends.

@@ -192,10 +192,5 @@ func (a *Agent) hello(ctx context.Context) Order {
 func (a *Agent) greet(ctx context.Context, address string, report Report) (Order, error) {
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(a.patience, Every))
 	defer cancel()
-	conn, err := a.Dialer.Dial(ctx, address, rpc.Target{Role: pki.Manager, Service: HelloService})
-	if err != nil {
-		return Order{}, err
-	}
-	defer conn.Close()
-	return OpHello.Call(ctx, conn, report)
+	return OpHello.CallOnce(ctx, a.Dialer, address, rpc.Target{Role: pki.Manager, Service: HelloService}, report)
 }

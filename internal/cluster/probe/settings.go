@@ -27,12 +27,7 @@ type Question struct {
 
 // Ask has the node at address answer q.
 func Ask(ctx context.Context, dialer *rpc.Dialer, address string, q Question) error {
-	conn, err := dialer.Dial(ctx, address, rpc.Target{Role: pki.Node, Service: service})
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-	_, err = Accepts.Call(ctx, conn, q)
+	_, err := Accepts.CallOnce(ctx, dialer, address, rpc.Target{Role: pki.Node, Service: service}, q)
 	return err
 }
 

@@ -101,10 +101,6 @@ func (p *page) Write(text []byte) (int, error) {
 
 // Fetch returns the page of a process.
 func Fetch(ctx context.Context, dialer *rpc.Dialer, process control.ProcessStatus) ([]byte, error) {
-	conn, err := dialer.Dial(ctx, process.Address, rpc.Target{Role: pki.Process, Service: service, Incarnation: process.Incarnation})
-	if err != nil {
-		return nil, err
-	}
-	defer conn.Close()
-	return opPage.Call(ctx, conn, struct{}{})
+	target := rpc.Target{Role: pki.Process, Service: service, Incarnation: process.Incarnation}
+	return opPage.CallOnce(ctx, dialer, process.Address, target, struct{}{})
 }

@@ -46,30 +46,17 @@ func (h *BackupHealth) String() string {
 
 // PlanBackup replaces the plan of the continuous backup. The zero plan stops it.
 func (c *Client) PlanBackup(ctx context.Context, plan kv.BackupPlan) error {
-	return c.withLeader(ctx, func(conn *rpc.Conn, leader string) error {
-		err := requireUpgraded("a continuous backup", leader, conn.Release())
-		if err == nil {
-			_, err = OpPlanBackup.Call(ctx, conn, plan)
-		}
-		return err
-	})
+	return sendUpgraded(ctx, c, "a continuous backup", OpPlanBackup, plan)
 }
 
 // NoteTable has the managers read which schemas a table's records have.
 func (c *Client) NoteTable(ctx context.Context, table CopiedTable) error {
-	_, err := call(ctx, c, OpNoteTable, table)
-	return err
+	return send(ctx, c, OpNoteTable, table)
 }
 
 // AnnounceRestore keeps the managers from taking the shards that a restore stops and empties for lost ones.
 func (c *Client) AnnounceRestore(ctx context.Context) error {
-	return c.withLeader(ctx, func(conn *rpc.Conn, leader string) error {
-		err := requireUpgraded("a restore from a continuous backup", leader, conn.Release())
-		if err == nil {
-			_, err = OpAnnounceRestore.Call(ctx, conn, struct{}{})
-		}
-		return err
-	})
+	return sendUpgraded(ctx, c, "a restore from a continuous backup", OpAnnounceRestore, struct{}{})
 }
 
 // BeginRestored begins the generation of a store that is being restored from a backup with the given seal.

@@ -91,14 +91,12 @@ func (c *Client) DrainZone(ctx context.Context, zone string, on bool) (Controls,
 
 // Remove takes machines that are down off the list, and revokes their certificates.
 func (c *Client) Remove(ctx context.Context, machines ...string) error {
-	_, err := call(ctx, c, OpRemove, machines)
-	return err
+	return send(ctx, c, OpRemove, machines)
 }
 
 // RemoveUnlisted tells restored managers that every machine which they do not list is switched off.
 func (c *Client) RemoveUnlisted(ctx context.Context) error {
-	_, err := call(ctx, c, OpRemoveUnlisted, struct{}{})
-	return err
+	return send(ctx, c, OpRemoveUnlisted, struct{}{})
 }
 
 // Stores returns the shard map, which is nil until a shard has been added.
@@ -125,6 +123,23 @@ func call[Req, Resp any](ctx context.Context, c *Client, op rpc.Op[Req, Resp], r
 		return err
 	})
 	return reply, err
+}
+
+// send is call for an op that gives no reply.
+func send[Req any](ctx context.Context, c *Client, op rpc.Op[Req, struct{}], request Req) error {
+	_, err := call(ctx, c, op, request)
+	return err
+}
+
+// sendUpgraded is send for what only a leader of this release can do.
+func sendUpgraded[Req, Resp any](ctx context.Context, c *Client, what string, op rpc.Op[Req, Resp], request Req) error {
+	return c.withLeader(ctx, func(conn *rpc.Conn, leader string) error {
+		err := requireUpgraded(what, leader, conn.Release())
+		if err == nil {
+			_, err = op.Call(ctx, conn, request)
+		}
+		return err
+	})
 }
 
 // requireUpgraded refuses on behalf of a leader that cannot, since it ignores the fields that it does not know.

@@ -10,7 +10,6 @@ import (
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/pki"
-	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 // A Cause says why a generation of the store began. History shows it with the version that follows.
@@ -40,13 +39,7 @@ func (c *Client) BeginGeneration(ctx context.Context, cause Cause) error {
 }
 
 func (c *Client) beginGeneration(ctx context.Context, next Generation) error {
-	return c.withLeader(ctx, func(conn *rpc.Conn, leader string) error {
-		if err := requireUpgraded("a new generation of the store", leader, conn.Release()); err != nil {
-			return err
-		}
-		_, err := OpBeginGeneration.Call(ctx, conn, next)
-		return err
-	})
+	return sendUpgraded(ctx, c, "a new generation of the store", OpBeginGeneration, next)
 }
 
 // RestoreStore loads a backup into the store, in a new generation.

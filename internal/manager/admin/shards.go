@@ -142,8 +142,7 @@ func (c *Client) awaitStore(ctx context.Context, done func(StoreHealth) bool) (S
 
 // ForgetShards gives up the store, so that another can be added. It changes no shard.
 func (c *Client) ForgetShards(ctx context.Context) error {
-	_, err := call(ctx, c, OpForgetShards, struct{}{})
-	return err
+	return send(ctx, c, OpForgetShards, struct{}{})
 }
 
 // ResetShards has every shard that has lost records serve again without them, and names those.

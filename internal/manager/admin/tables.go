@@ -15,13 +15,10 @@ const OpTables = rpc.Op[struct{}, []schema.Summary](90)
 var ErrNoTables = errors.New("the managers run v0.6.0, which cannot describe the tables")
 
 // Tables describes each table that a version has declared or that has records.
-func (c *Client) Tables(ctx context.Context) (tables []schema.Summary, err error) {
-	err = c.withLeader(ctx, func(conn *rpc.Conn, _ string) error {
-		tables, err = OpTables.Call(ctx, conn, struct{}{})
-		if OpTables.LackedBy(err) {
-			return ErrNoTables
-		}
-		return err
-	})
+func (c *Client) Tables(ctx context.Context) ([]schema.Summary, error) {
+	tables, err := call(ctx, c, OpTables, struct{}{})
+	if OpTables.LackedBy(err) {
+		return nil, ErrNoTables
+	}
 	return tables, err
 }

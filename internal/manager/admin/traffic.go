@@ -27,6 +27,5 @@ func (c *Client) Traffic(ctx context.Context) (*profile.File, error) {
 
 // ExpectTraffic has a deploy, which must not have begun, placed for traffic that was saved earlier.
 func (c *Client) ExpectTraffic(ctx context.Context, expected ExpectedTraffic) error {
-	_, err := call(ctx, c, OpExpectTraffic, expected)
-	return err
+	return send(ctx, c, OpExpectTraffic, expected)
 }

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/base/fanout"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/manager/leads"
@@ -42,22 +42,7 @@ func (k *Keeper) balanceLeads() {
 func (k *Keeper) readUsage(ctx context.Context, servers []string) map[string]kv.Usage {
 	ctx, cancel := context.WithTimeout(ctx, kv.UsagePeriod+usageGrace)
 	defer cancel()
-	var (
-		asking sync.WaitGroup
-		mu     sync.Mutex
-		all    = map[string]kv.Usage{}
-	)
-	for _, address := range servers {
-		asking.Go(func() {
-			if usage, err := k.client.Usage(ctx, address); err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				all[address] = usage
-			}
-		})
-	}
-	asking.Wait()
-	return all
+	return fanout.Answers(servers, func(address string) (kv.Usage, error) { return k.client.Usage(ctx, address) })
 }
 
 func (k *Keeper) handOver(ctx context.Context, move leads.Move) {

@@ -138,7 +138,7 @@ func (k *Keeper) allUpgraded(ctx context.Context, servers []string) bool {
 	})
 }
 
-// Release asks which release a store server runs.
-func (k *Keeper) Release(ctx context.Context, address string) (release.Number, error) {
-	return k.client.Release(ctx, address)
+// Releases asks which release each of some store servers runs.
+func (k *Keeper) Releases(ctx context.Context, servers []string) map[string]release.Number {
+	return k.client.Releases(ctx, servers)
 }

@@ -89,6 +89,14 @@ func target(shard ShardID, onNotice func([]byte)) rpc.Target {
 	return rpc.Target{Role: pki.Store, Service: Service, ByName: true, Group: uint64(shard), Patience: patience, OnNotice: onNotice}
 }
 
+// Map returns the latest map that the client has adopted, or nil.
+func (c *Client) Map() *Map {
+	if r := c.routes.Load(); len(r.links) > 0 {
+		return &r.Map
+	}
+	return nil
+}
+
 // SetMap adopts m if it is valid and newer than the client's map, and starts to
 // connect to its shards.
 func (c *Client) SetMap(m *Map) {

@@ -2,11 +2,8 @@ package kv
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"slices"
 
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -72,27 +69,4 @@ const AfterStop = "if its present rows are the ones to keep, run `placewell shar
 func (s Settings) Predates(m *Map) bool {
 	missed := m.Layout() - s.Map.Layout()
 	return missed > 1 || missed == 1 && (!m.Moving || !s.Settled)
-}
-
-// RequireRelease fails if a server of m runs an earlier release, which knows of no generations. One that
-// is silent is passed over, since it will refuse the rows of a generation when it returns.
-func (c *Client) RequireRelease(ctx context.Context, m *Map) error {
-	servers := slices.Concat(m.Shards...)
-	answers := make(chan error, len(servers))
-	ctx, cancel := context.WithTimeout(ctx, inspectFor/2)
-	defer cancel()
-	for _, address := range servers {
-		go func() {
-			if runs, err := c.Release(ctx, address); err == nil && runs < release.Current {
-				answers <- fmt.Errorf("every store server must run %s for this command, and %s runs %s; restart it with the new binary", release.Current, address, runs)
-			} else {
-				answers <- nil
-			}
-		}()
-	}
-	var err error
-	for range servers {
-		err = errors.Join(err, <-answers)
-	}
-	return err
 }

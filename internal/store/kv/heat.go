@@ -5,9 +5,9 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/fanout"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -45,12 +45,7 @@ func Hottest(slots map[int]HotSlot) []HotSlot {
 func (c *Client) Heat(ctx context.Context, servers []string) (sum Heat, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, HeatPeriod+inspectFor)
 	defer cancel()
-	var asking sync.WaitGroup
-	counts, failures := make([]Heat, len(servers)), make([]error, len(servers))
-	for i, address := range servers {
-		asking.Go(func() { counts[i], failures[i] = callServer(ctx, c, address, OpHeat) })
-	}
-	asking.Wait()
+	counts, failures := fanout.All(servers, func(address string) (Heat, error) { return callServer(ctx, c, address, OpHeat) })
 	if !slices.Contains(failures, nil) {
 		return sum, cmp.Or(failures...)
 	}

@@ -9,11 +9,8 @@ type history struct {
 	// breaks counts the replacements. A write reads it before it takes a connection.
 	breaks atomic.Uint64
 	// These are the last that a server gave. link.mu guards them.
-	described bool
-	group     uint64
-	database  string
-	// hasReplica is set once a server that need not serve has said that it is embedded.
-	hasReplica bool
+	group    uint64
+	database string
 }
 
 // noteHistory must be given a server's description before its connection is used.
@@ -25,6 +22,5 @@ func (l *link) noteHistory(d Description) {
 		l.dropPath()
 		h.breaks.Add(1)
 	}
-	h.hasReplica = false
-	h.described, h.group, h.database = true, d.Group, d.Database
+	h.group, h.database = d.Group, d.Database
 }

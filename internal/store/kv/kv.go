@@ -95,8 +95,6 @@ type Store interface {
 	// Scan visits every record that is in space for the whole scan, once, in order of slot
 	// and name. An error from visit ends it and is returned as it is.
 	Scan(ctx context.Context, space string, visit func(name string, r Record) error) error
-	// ScanAfter is the part of a Scan that follows a key, whether or not that has a record.
-	ScanAfter(ctx context.Context, after Key, visit func(name string, r Record) error) error
 	// List reads one page of a Scan, which may be empty before the end.
 	List(ctx context.Context, from Listing) (Page, error)
 	// Tend does a chore. After an error, any part of it may have been done.

@@ -40,11 +40,7 @@ func (c *Client) Probe(ctx context.Context, servers []string) error {
 func (c *Client) Describe(ctx context.Context, address string) (d Description, err error) {
 	anyone := target(ServerOnly, nil)
 	anyone.ByName = false
-	conn, err := c.dialer.Dial(ctx, address, anyone)
-	if err == nil {
-		defer conn.Close()
-		d, err = OpDescribe.Call(ctx, conn, struct{}{})
-	}
+	d, err = OpDescribe.CallOnce(ctx, c.dialer, address, anyone, struct{}{})
 	if err != nil {
 		err = fmt.Errorf("store server %s: %w", address, err)
 	}
@@ -57,10 +53,7 @@ func callServer[Resp any](ctx context.Context, c *Client, address string, op rpc
 }
 
 func callServerWith[Req, Resp any](ctx context.Context, c *Client, address string, op rpc.Op[Req, Resp], request Req) (reply Resp, err error) {
-	conn, err := c.pool.Get(ctx, address)
-	if err == nil {
-		reply, err = op.Call(ctx, conn, request)
-	}
+	reply, err = op.CallPooled(ctx, c.pool, address, request)
 	if err != nil {
 		err = fmt.Errorf("store server %s: %w", address, err)
 	}

@@ -136,32 +136,16 @@ func (p *Page) Reread(locked []Key, get func(Key) (Record, error)) error {
 
 // Scan implements Store.
 func (c *Client) Scan(ctx context.Context, space string, visit func(name string, r Record) error) error {
-	return c.scan(ctx, Listing{From: Key{Space: space}}, visit)
+	return ScanFrom(ctx, c, Listing{From: Key{Space: space}}, visit)
 }
 
-// ScanAfter implements Store.
-func (c *Client) ScanAfter(ctx context.Context, after Key, visit func(name string, r Record) error) error {
-	return c.scan(ctx, ListAfter(after), visit)
-}
-
-func (c *Client) scan(ctx context.Context, from Listing, visit func(name string, r Record) error) error {
-	return c.pages(ctx, from, func(p *Page) error {
-		for _, e := range p.Entries {
-			if err := visit(e.Name, e.Record); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
-// pages walks the slots in order and reads each from its owner of the moment,
-// so it meets every record once even while slots move.
-func (c *Client) pages(ctx context.Context, from Listing, visit func(*Page) error) error {
+// ScanFrom is the part of Store.Scan that begins at from. It walks the slots in order and reads
+// each from its owner of the moment, so it meets every record once even while slots move.
+func ScanFrom(ctx context.Context, s Store, from Listing, visit func(name string, r Record) error) error {
 	for from.Slot < Slots {
-		page, err := c.List(ctx, from)
-		if err == nil {
-			err = visit(&page)
+		page, err := s.List(ctx, from)
+		for i := 0; i < len(page.Entries) && err == nil; i++ {
+			err = visit(page.Entries[i].Name, page.Entries[i].Record)
 		}
 		if err != nil {
 			return err
@@ -197,4 +181,15 @@ func (p *Page) keepToOwner(first int, owner *slotTable) {
 			return
 		}
 	}
+}
+
+// list reads one page.
+func (c *Client) list(ctx context.Context, from Listing) (Answer, error) {
+	select {
+	case c.listings <- struct{}{}:
+		defer func() { <-c.listings }()
+	case <-ctx.Done():
+		return Answer{}, outcome.Refused("store: waiting for other scans: %w", ctx.Err())
+	}
+	return c.run(ctx, &operation{listing: &from, op: OpList, slot: from.Slot})
 }

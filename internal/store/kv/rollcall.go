@@ -3,9 +3,9 @@ package kv
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/fanout"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -26,22 +26,15 @@ type Mark struct {
 
 // CallRoll returns the last commit of each server of a shard, or the zero Mark for one that has not answered when ctx ends.
 func (c *Client) CallRoll(ctx context.Context, shard ShardID, servers []string) []Mark {
-	marks := make([]Mark, len(servers))
-	var asking sync.WaitGroup
-	for i, address := range servers {
-		asking.Go(func() {
-			for a := (attempts{ctx: ctx, closed: c.ctx}); ; {
-				mark, err := c.lastCommit(ctx, shard, address)
-				if err == nil {
-					marks[i] = mark
-				}
-				if err == nil || a.pause(err) != nil {
-					return
-				}
+	marks, _ := fanout.All(servers, func(address string) (Mark, error) {
+		for a := (attempts{ctx: ctx, closed: c.ctx}); ; {
+			if mark, err := c.lastCommit(ctx, shard, address); err == nil {
+				return mark, nil
+			} else if a.pause(err) != nil {
+				return Mark{}, err
 			}
-		})
-	}
-	asking.Wait()
+		}
+	})
 	return marks
 }
 

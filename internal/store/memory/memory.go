@@ -140,26 +140,7 @@ func (s *Store) Dismiss(_ context.Context, holder uint64) error {
 
 // Scan implements kv.Store.
 func (s *Store) Scan(ctx context.Context, space string, visit func(name string, r kv.Record) error) error {
-	return s.scan(ctx, kv.Listing{From: kv.Key{Space: space}}, visit)
-}
-
-// ScanAfter implements kv.Store.
-func (s *Store) ScanAfter(ctx context.Context, after kv.Key, visit func(name string, r kv.Record) error) error {
-	return s.scan(ctx, kv.ListAfter(after), visit)
-}
-
-func (s *Store) scan(ctx context.Context, from kv.Listing, visit func(name string, r kv.Record) error) error {
-	for from.Slot < kv.Slots {
-		page, err := s.List(ctx, from)
-		for i := 0; i < len(page.Entries) && err == nil; i++ {
-			err = visit(page.Entries[i].Name, page.Entries[i].Record)
-		}
-		if err != nil {
-			return err
-		}
-		from = page.Next
-	}
-	return nil
+	return kv.ScanFrom(ctx, s, kv.Listing{From: kv.Key{Space: space}}, visit)
 }
 
 // List implements kv.Store.

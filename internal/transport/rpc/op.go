@@ -48,6 +48,25 @@ func (o Op[Req, Resp]) Call(ctx context.Context, conn *Conn, req Req) (Resp, err
 	return resp, nil
 }
 
+// CallOnce is Call on a connection of its own.
+func (o Op[Req, Resp]) CallOnce(ctx context.Context, dialer *Dialer, address string, target Target, req Req) (resp Resp, _ error) {
+	conn, err := dialer.Dial(ctx, address, target)
+	if err != nil {
+		return resp, err
+	}
+	defer conn.Close()
+	return o.Call(ctx, conn, req)
+}
+
+// CallPooled is Call on a pool's connection to address.
+func (o Op[Req, Resp]) CallPooled(ctx context.Context, pool *Pool, address string, req Req) (resp Resp, _ error) {
+	conn, err := pool.Get(ctx, address)
+	if err != nil {
+		return resp, err
+	}
+	return o.Call(ctx, conn, req)
+}
+
 // Open is Conn.Open with a typed request.
 func (o Op[Req, Resp]) Open(ctx context.Context, conn *Conn, req Req) (*Stream, error) {
 	request, err := encoding.Marshal(req)
