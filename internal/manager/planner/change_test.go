@@ -232,7 +232,11 @@ func TestNonsenseInReportsIsIgnored(t *testing.T) {
 }
 
 func TestRandomUpsetsBreakNoRuleAndHeal(t *testing.T) {
+	seeds := []uint64{163} // A machine returns to a new leader while a draining one has a limited module.
 	for seed := range uint64(*upsetSeeds) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := seeded(seed)

@@ -175,7 +175,12 @@ func (p *Planner) accountForAbsent() (elsewhere []int) {
 	if len(p.all) == len(p.present) {
 		return nil
 	}
-	replicas := p.rules.Replicas(p.wanted())
+	replicas := make([]int, len(p.rules.Modules))
+	for _, m := range p.present {
+		for module := range m.Want.Or(m.Held).Or(m.Occupied).And(p.limited).All() {
+			replicas[module]++
+		}
+	}
 	for _, m := range p.all {
 		if m.here {
 			continue
