@@ -71,3 +71,15 @@ func TestARowThatComesAndGoesLeavesNoTombstone(t *testing.T) {
 		t.Errorf("the batch has %d entries, want only the tombstone of the older row", batch.Count())
 	}
 }
+
+func TestRowsThatComeAndGoFillAGenerationAThirdAsFast(t *testing.T) {
+	m := newMachine(1 << 20)
+	for i := 0; !m.Full(); i++ {
+		key := fmt.Sprint("k", i)
+		must.Pass(t, m.young.add(field.AppendBytes(field.AppendBytes(nil, key), make([]byte, 100)), []byte{1}, keyRange{}))
+		must.Pass(t, m.young.add(field.AppendBytes(field.AppendBytes(nil, key), ""), nil, keyRange{}))
+	}
+	if m.young.bytes/m.capacity != 3 {
+		t.Errorf("a generation of %d bytes took %d", m.capacity, m.young.bytes)
+	}
+}
