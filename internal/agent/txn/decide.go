@@ -19,7 +19,7 @@ func (s *Scope) Close() {
 	_ = s.usable() // This breaks a transaction whose time is up.
 	s.end()
 	s.mu.Unlock()
-	_ = s.await(s.ctx) // The reason stays in the branch.
+	_ = s.await(s.ctx, true) // The reason stays in the branch.
 }
 
 // Decision returns what to commit for a closed transaction, given whether its body has succeeded.

@@ -16,16 +16,16 @@ const sendAfter = 250 * time.Microsecond
 // StartWith is Start for an operation whose first step is known. If that
 // step rides with another and is applied, the operation is over, and run is not called.
 func (s *Scope) StartWith(by kv.Writer, first kv.Rider, run func(*Op) error) error {
-	op := &Op{scope: s, ctx: s.ctx, by: by, key: first.Key}
+	op := &Op{scope: s, ctx: s.ctx, by: by, key: first.Key, swaps: first.Kind == kv.StepSwap}
 	if err := op.queue(false); err != nil {
 		return err
 	}
-	if op.before != nil || len(first.Value) > kv.MaxRiderBytes {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if op.before != nil || s.keys[op.place].writtenByCaller || len(first.Value) > kv.MaxRiderBytes {
 		go op.complete(run)
 		return nil
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	if len(s.unsent) == 0 {
 		s.overdue = time.AfterFunc(sendAfter, s.send)
 	}

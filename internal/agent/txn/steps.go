@@ -13,6 +13,9 @@ type usedKey struct {
 	kv.Read
 	// read says that the Mark must be checked. Locked is set as soon as a lock is asked for.
 	read, locked bool
+	// firstWrite says that the latest operation is the transaction's first write of the record.
+	// WrittenByCaller says that such a write of an earlier branch may still be under way.
+	firstWrite, writtenByCaller bool
 	// last is closed when the latest operation on the key has ended, and is nil after that.
 	last chan struct{}
 }
@@ -27,6 +30,8 @@ type Op struct {
 	place  int // in branch.keys
 	before chan struct{}
 	done   chan struct{}
+	// swaps is set if it writes its record once, and no other key.
+	swaps bool
 	// Found is the record to which its first step has lost, as a rider. It is a guess.
 	Found kv.Record
 }
@@ -76,7 +81,7 @@ func GrowStack(i int) byte {
 // Flush waits for the operations that the process has started. It returns why the transaction
 // is broken, or else why the work of s has failed.
 func (s *Scope) Flush(ctx context.Context) error {
-	if err := s.await(ctx); err != nil {
+	if err := s.await(ctx, true); err != nil {
 		return err
 	}
 	s.mu.Lock()
@@ -87,13 +92,13 @@ func (s *Scope) Flush(ctx context.Context) error {
 	return s.failed
 }
 
-func (b *branch) await(ctx context.Context) error {
+func (b *branch) await(ctx context.Context, firstWritesToo bool) error {
 	b.send()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for i := range len(b.keys) {
 		last := b.keys[i].last
-		if last == nil || b.broken != nil {
+		if last == nil || b.broken != nil || b.keys[i].firstWrite && !firstWritesToo {
 			continue
 		}
 		b.mu.Unlock()
@@ -175,8 +180,10 @@ func (op *Op) queue(awaited bool) error {
 	if s.broken != nil {
 		return s.broken
 	}
-	op.before, op.done = s.keys[op.place].last, make(chan struct{})
-	s.keys[op.place].last = op.done
+	k := &s.keys[op.place]
+	k.firstWrite = op.swaps && !s.called && !k.locked && k.last == nil
+	op.before, op.done = k.last, make(chan struct{})
+	k.last = op.done
 	if awaited {
 		s.running++
 	} else {
@@ -191,6 +198,9 @@ func (op *Op) run(run func(*Op) error) error {
 		<-op.before
 	}
 	if err := op.scope.begin(op.ctx, op.by); err != nil {
+		return err
+	}
+	if err := op.awaitCallersWrite(); err != nil {
 		return err
 	}
 	return run(op)

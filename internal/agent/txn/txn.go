@@ -51,6 +51,8 @@ type branch struct {
 	ctx      context.Context
 	deadline time.Time
 
+	// called is set in every branch but the first.
+	called bool
 	// spread is set once the transaction has been in two processes.
 	spread atomic.Bool
 	// beginning is held while the pending row is written.

@@ -14,32 +14,38 @@ import (
 // the pending row comes before every lock, and every lock before the decision.
 
 // Depart readies a call's scope for another process, and returns what Join needs there.
-// The writes that this process has started are in place first, so that the method sees them.
+// The writes that this process has started are in place first, or named, so that the method sees them.
 func (s *Scope) Depart(ctx context.Context, by kv.Writer) ([]byte, error) {
 	s.spread.Store(true)
 	if err := s.begin(ctx, by); err != nil {
 		return nil, err
 	}
-	if err := s.await(ctx); err != nil {
+	underWay := s.keysUnderWay()
+	if err := s.await(ctx, false); err != nil {
 		return nil, err
 	}
 	left := max(time.Until(s.deadline), 0)
-	return field.AppendUints(s.id.Append(make([]byte, 0, 48)), uint64(left), s.instant()), nil
+	return kv.AppendKeys(field.AppendUints(s.id.Append(make([]byte, 0, 128)), uint64(left), s.instant()), underWay), nil
 }
 
 func (b *branch) instant() uint64 { return uint64(kv.ClockOf(b.store.Store).Instant()) }
 
 // Join starts a branch of a transaction that has begun. It is given a kv.Txn, the time that
-// is left and an instant, by Depart or by a gateway. The caller must Close it.
+// is left and an instant, by Depart or by a gateway. Only Depart adds a list of keys. The caller must Close it.
 func Join(ctx context.Context, store kv.Store, encoded []byte) (*Scope, error) {
 	in := field.Read(encoded)
 	id, left := kv.ReadTxn(&in), time.Duration(in.Uint())
 	kv.ClockOf(store).Witness(kv.Instant(in.Uint()))
+	s := newBranch(ctx, store, id, left)
+	s.begun, s.called = true, in.More()
+	if s.called {
+		for _, key := range kv.ReadKeys(&in) {
+			s.keys = append(s.keys, usedKey{Read: kv.Read{Key: key}, writtenByCaller: true})
+		}
+	}
 	if in.Failed() {
 		return nil, outcome.Refused("the call names no transaction")
 	}
-	s := newBranch(ctx, store, id, left)
-	s.begun = true
 	s.spread.Store(true)
 	return s, nil
 }

@@ -135,6 +135,12 @@ func (t Txn) Pending(ctx context.Context, s Store) (bool, error) {
 	return own[0].Fate == Open, err
 }
 
+// Wrote reports whether a Swap of t has won the key. It does not wait.
+func (t Txn) Wrote(ctx context.Context, s Store, key Key) (bool, error) {
+	answer, err := s.Step(ctx, Write{Key: key}, Step{Kind: StepPeek, Txn: t})
+	return answer.Status == Own, err
+}
+
 // Peek returns a record without waiting for its intent. So it may miss a transaction that has just committed.
 func Peek(ctx context.Context, s Store, key Key) (Record, error) {
 	answer, err := s.Step(ctx, Write{Key: key}, Step{Kind: StepPeek})

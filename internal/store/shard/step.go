@@ -64,6 +64,8 @@ func (v *View) hasLocks(k kv.Key) bool {
 // readStep answers a step that neither changes anything nor waits.
 func (v *View) readStep(k kv.Key, step *kv.Step) (answer kv.Answer) {
 	switch t := step.Txn; {
+	case step.Kind == kv.StepPeek && t.ID != 0 && v.lock(lockKey(k, t)).next != nil:
+		answer.Status = kv.Own
 	case step.Kind == kv.StepPeek:
 		answer.Record = v.record(v.stored(recordKey(k)))
 	case step.Kind == kv.StepCount:
