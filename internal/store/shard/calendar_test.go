@@ -147,11 +147,10 @@ func TestANewLeaderDoesNotStartTheSevenDaysAgain(t *testing.T) {
 	}
 }
 
-// A chore of many records reads them with a scan, which does not show the writes of its own batch.
 func TestAChoreLeavesARecordThatItsBatchHasJustWritten(t *testing.T) {
 	t.Parallel()
 	d := newDated(t)
-	for i := range 2 * scannedKeys {
+	for i := range 100 {
 		d.write(fmt.Sprint(i))
 	}
 	page := NewView(d.table, nil).Page(kv.Listing{From: kv.Key{Space: "s"}}, kv.Slots)

@@ -6,12 +6,8 @@ import (
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
-const (
-	// examinedRows is how many records a chore looks through for those that have expired.
-	examinedRows = 2048
-	// scannedKeys is about how many lookups cost as much as one scan.
-	scannedKeys = 48
-)
+// examinedRows is how many records a chore looks through for those that have expired.
+const examinedRows = 2048
 
 // Expiring returns a page of the records for Tend to expire, with only their names.
 func (v *View) Expiring(chore *kv.Chore) (kv.Page, kv.Answer) {
@@ -51,7 +47,7 @@ func (b *Batch) Tend(chore *kv.Chore, entries []kv.Entry) (left []kv.Entry, _ kv
 	for i, e := range entries {
 		keys[i] = recordKey(chore.Page.Key(e))
 	}
-	b.fetchNeighbours(keys)
+	b.fetch(slices.Clone(keys))
 	for i, key := range keys {
 		switch s, served := b.stored(key), b.serves(slotOf(key)); {
 		case chore.KeepFor > 0 && kv.IsIndex(chore.Page.Next.From.Space):
@@ -70,19 +66,6 @@ func (b *Batch) Tend(chore *kv.Chore, entries []kv.Entry) (left []kv.Entry, _ kv
 		}
 	}
 	return left, kv.Answer{}
-}
-
-// fetchNeighbours is fetch for keys that mostly follow one another. A scan reads
-// those for a fraction of the cost, and the batch's writes wait for it.
-func (v *View) fetchNeighbours(keys []string) {
-	if len(keys) >= scannedKeys {
-		for _, row := range v.scan(slices.Min(keys), slices.Max(keys)+"\x00", len(keys)) {
-			if _, has := v.rows[row.Key]; !has { // The scan does not show the batch's own changes.
-				v.rows[row.Key] = row.Value
-			}
-		}
-	}
-	v.fetch(slices.Clone(keys))
 }
 
 func (b *Batch) expireOrDate(key string, s stored) {
