@@ -48,3 +48,5 @@ transaction. It now gets 128 rows at a time. The one run after that shared its c
 
 Its filter of all keys had 16 bits for each, without limit. It now has a quarter of the cache's size at most, and is given up below 8 bits for each key. The last
 level's own filters are then left unread too, since one that is not cached costs more to read than the block that it would save. That is by argument, and was not measured.
+
+[Pacing maintenance](maintenance-pacing.md) has later figures, and replaces the fixed rate.

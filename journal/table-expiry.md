@@ -36,3 +36,5 @@ The goal of 30,000 records/s for each shard was missed. These are single runs of
 
 A profile showed that the scans' tenth of a core is the limit. The last row's change seemed to be felt more, so it was left out. It is
 [a patch](patches/sweep-rests-less.patch) on 879cd6b. Why p99 rises so far is not known.
+
+[Pacing maintenance](maintenance-pacing.md) has later figures. On quiet cores that rise did not occur.
