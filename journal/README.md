@@ -76,6 +76,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [schema-changes](schema-changes.md) | Records that two versions share, schemas that return, and values that read back |
 | [one-form](one-form.md) | A record has one form, which supersedes the entry above |
 | [audit-log](audit-log.md) | Who writes the entry for a command, and narrow roles |
+| [less-code](less-code.md) | A search for code to delete, and a rollback that merges no settings |
 | [stored-formats](stored-formats.md) | Raising formats during an upgrade, and refusing older releases |
 | [shared-rows](shared-rows.md) | The rules that transactions, backups and moves share |
 | [transactions-in-the-store](transactions-in-the-store.md) | Locks, decisions and counters, and where they depart from the design |

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/shard"
 	"github.com/placewell/placewell/internal/transport/pki"
@@ -40,7 +41,7 @@ func (s *server) register(server *rpc.Server) {
 	kv.OpWallClock.Handle(all, func(context.Context, struct{}) (kv.Instant, error) { return kv.InstantOf(time.Now()), nil })
 	kv.OpSnapshot.Handle(all, s.snapshot)
 	kv.OpConfigure.Handle(all, s.configure)
-	kv.OpLoad.Handle(all, s.load)
+	kv.OpLoad.Handle(all, s.refuseOlderMove)
 	kv.OpFound.Handle(all, s.found)
 	s.registerUpkeep(all)
 	roles := pki.Operators(pki.Process, pki.Node, pki.Store, pki.Manager)
@@ -166,8 +167,10 @@ func (s *server) configure(ctx context.Context, want kv.Settings) (has kv.Settin
 	return has, cmp.Or(err, rejected)
 }
 
-func (s *server) load(ctx context.Context, load kv.Load) (status kv.Status, err error) {
-	var rejected error
-	err = s.change(ctx, func(b *shard.Batch) { status, rejected = b.Load(load, time.Now()) })
-	return status, cmp.Or(err, rejected)
+// refuseOlderMove first checks the shard that the call names, as every operation does.
+func (s *server) refuseOlderMove(ctx context.Context, _ struct{}) (kv.Status, error) {
+	if err := s.view(ctx, nil, func(*shard.View) {}); err != nil {
+		return 0, err
+	}
+	return 0, fmt.Errorf("slots move only between servers of %s, so the move waits for the upgrade", release.Current)
 }

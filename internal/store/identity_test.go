@@ -160,12 +160,13 @@ func TestAServerChecksTheWorkOfAClientThatNamesNoShard(t *testing.T) {
 	pool := kv.NewPool(c.dialer(pki.Store, clientHost))
 	defer pool.Close()
 	conn := must.Have(pool.Get(t.Context(), second.config.Address))(t)
-	pageOf := func(name string) kv.Load {
+	type olderLoad struct{ Page []byte }
+	pageOf := func(name string) olderLoad {
 		page := kv.Page{Next: kv.Listing{From: kv.Key{Space: "s"}}, Entries: []kv.Entry{{Name: name, Record: kv.Record{Revision: 1}}}}
-		return kv.Load{Page: page.Append(nil)}
+		return olderLoad{Page: page.Append(nil)}
 	}
-	for _, load := range []kv.Load{{}, pageOf(movingName(2)), pageOf(movingName(3))} {
-		if _, err := kv.OpLoad.Call(t.Context(), conn, load); err == nil || !strings.Contains(err.Error(), "waits for the upgrade") {
+	for _, load := range []olderLoad{{}, pageOf(movingName(2)), pageOf(movingName(3))} {
+		if _, err := rpc.Op[olderLoad, kv.Status](kv.OpLoad).Call(t.Context(), conn, load); err == nil || !strings.Contains(err.Error(), "waits for the upgrade") {
 			t.Errorf("a step of its move gave %v", err)
 		}
 	}

@@ -18,7 +18,6 @@ type Starts struct{ Initial, Repair, Move uint64 }
 // Summary describes placement for an operator.
 type Summary struct {
 	Shapes []ShapeSummary `json:"shapes"`
-	Routes []RouteSummary `json:"routes"`
 	// HotEdges lists the busiest remote edges, busiest first.
 	HotEdges []EdgeSummary `json:"hot_edges"`
 	// Edges is the whole call graph between modules, in the same order.
@@ -46,15 +45,6 @@ type ShapeSummary struct {
 	ReadyOn []string `json:"-"`
 }
 
-// RouteSummary is the recent traffic of one route.
-type RouteSummary struct {
-	Pattern   string  `json:"pattern"`
-	PerSecond float64 `json:"per_second"`
-	// RemoteCalls and Hops are means for a request.
-	RemoteCalls float64 `json:"remote_calls"`
-	Hops        float64 `json:"hops"`
-}
-
 // EdgeSummary is the recent traffic from one module to another.
 type EdgeSummary struct {
 	From            string  `json:"from"`
@@ -70,10 +60,6 @@ func (p *Planner) Summary() Summary {
 	s.Measuring = !p.placed && !p.unsized.Empty()
 	if p.problem != nil {
 		s.Problem = p.problem.Error()
-	}
-	for r, route := range p.program.Routes {
-		figures := p.profile.Route(r)
-		s.Routes = append(s.Routes, RouteSummary{route.Pattern, figures.PerSecond, figures.Remote, figures.Hops})
 	}
 	for _, link := range p.profile.Links() {
 		edge := EdgeSummary{p.program.Modules[link.From].Name, p.program.Modules[link.To].Name, link.Calls, link.Remote}

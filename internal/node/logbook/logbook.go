@@ -168,32 +168,27 @@ func NewClient(dialer *rpc.Dialer) Client {
 	return Client{rpc.NewPool(dialer, rpc.Target{Role: pki.Node, Service: service})}
 }
 
-// connect returns a connection to a machine. The address of one that is down may have gone to another.
-func (c Client) connect(ctx context.Context, machine, address string) (*rpc.Conn, error) {
+// ask calls a machine. The address of one that is down may have gone to another.
+func ask[Req, Resp any](ctx context.Context, c Client, machine, address string, op rpc.Op[Req, Resp], request Req) (none Resp, _ error) {
 	conn, err := c.pool.Get(ctx, address)
-	if err == nil && conn.Server().Name != machine {
-		conn.Close()
-		return nil, fmt.Errorf("the node at %s is %s", address, conn.Server().Name)
+	if err != nil {
+		return none, err
 	}
-	return conn, err
+	if conn.Server().Name != machine {
+		conn.Close()
+		return none, fmt.Errorf("the node at %s is %s", address, conn.Server().Name)
+	}
+	return op.Call(ctx, conn, request)
 }
 
 // Search searches the book of a machine.
 func (c Client) Search(ctx context.Context, machine, address string, q Query) ([]Line, error) {
-	conn, err := c.connect(ctx, machine, address)
-	if err != nil {
-		return nil, err
-	}
-	return search.Call(ctx, conn, q)
+	return ask(ctx, c, machine, address, search, q)
 }
 
 // Failures searches the records of failed requests at a machine.
 func (c Client) Failures(ctx context.Context, machine, address string, q failure.Query) ([]failure.Record, error) {
-	conn, err := c.connect(ctx, machine, address)
-	if err != nil {
-		return nil, err
-	}
-	return findFailures.Call(ctx, conn, q)
+	return ask(ctx, c, machine, address, findFailures, q)
 }
 
 // Close closes the client's connections.

@@ -33,8 +33,8 @@ var (
 	OpFound = rpc.Op[Founding, struct{}](13)
 	// OpConfigure changes a shard's settings and returns them.
 	OpConfigure = rpc.Op[Settings, Settings](14)
-	// OpLoad puts records into a shard from a backup.
-	OpLoad = rpc.Op[Load, Status](15)
+	// OpLoad is how a server of release.Previous moves records. It is always refused.
+	OpLoad = rpc.Op[struct{}, Status](15)
 	// OpCheckLoss is what a gateway of release.Previous asks before a replay. The answer is always no.
 	OpCheckLoss = rpc.Op[struct{}, bool](44)
 )
@@ -89,14 +89,6 @@ type Settings struct {
 	Settled bool
 	// Generation, in a reply, is the number of the shard's.
 	Generation uint64 `cbor:",omitempty"`
-}
-
-// Load carries a page of records into a shard.
-type Load struct {
-	// Page is an encoded Page, or empty.
-	Page []byte
-	// Restore marks a page of a backup. Only an unused shard takes it. Any other is of a move by release.Previous.
-	Restore bool
 }
 
 // Span is the slots from From up to, but not including, To.

@@ -6,33 +6,20 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/field"
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
-// Load takes records from a backup, with their revisions
-// and ages. Today is the wall clock's time.
-func (b *Batch) Load(load kv.Load, today time.Time) (kv.Status, error) {
-	if !load.Restore {
-		return 0, fmt.Errorf("slots move only between servers of %s, so the move waits for the upgrade", release.Current)
-	}
-	// The pages of a restore that keeps a mark come only through Restore.
-	if b.restoreMark().Attempt != 0 {
-		return kv.Elsewhere, nil
-	}
-	return b.load(load, today)
-}
-
-func (b *Batch) load(load kv.Load, today time.Time) (kv.Status, error) {
+// load takes an encoded page of a backup's records, with their revisions and ages. Today is the wall clock's time.
+func (b *Batch) load(encoded []byte, today time.Time) (kv.Status, error) {
 	var page kv.Page
-	if len(load.Page) > 0 {
-		if err := page.Parse(load.Page); err != nil {
+	if len(encoded) > 0 {
+		if err := page.Parse(encoded); err != nil {
 			return 0, err
 		}
 	}
 	switch {
-	case len(load.Page) > 2*kv.MaxValue:
-		return 0, fmt.Errorf("cannot load %d bytes", len(load.Page))
+	case len(encoded) > 2*kv.MaxValue:
+		return 0, fmt.Errorf("cannot load %d bytes", len(encoded))
 	case !b.settings.held:
 		return kv.Elsewhere, nil
 	case b.full:

@@ -46,7 +46,7 @@ func (b *Batch) Restore(step kv.RestoreStep, today time.Time) (taken bool, err e
 	case !b.settings.held:
 		return false, nil
 	case to.Stage == kv.Loading:
-		status, err = b.load(kv.Load{Page: step.Page, Restore: true}, today)
+		status, err = b.load(step.Page, today)
 	case to.Stage == kv.Opened:
 		b.Claim()
 	}

@@ -48,7 +48,7 @@ func TestNoRevisionIsGivenTwice(t *testing.T) {
 				tb.run(func(b *Batch) {
 					_, _ = b.Hold(b.Settings()) // The load fails if this has.
 					defer b.Claim()
-					if status, err := b.Load(kv.Load{Page: page.Append(nil), Restore: true}, today); status != kv.OK || err != nil {
+					if status, err := b.load(page.Append(nil), today); status != kv.OK || err != nil {
 						t.Fatalf("the restore gave %v, %v", status, err)
 					}
 				})
