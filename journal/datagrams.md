@@ -70,3 +70,5 @@ for 24081e0. It sent more packets then, 16.4 against 15.2, since links fall back
 
 Three smaller changes were not measured by themselves on real machines: a sender yields only while that gathers messages, a link's timer stops when its calls are answered, and delayed messages
 are flushed by a standing goroutine. The last is worth about 10 µs a request by the profile.
+
+A message of several datagrams has since been given [a single system call](request-account.md#what-was-tried).

@@ -1,0 +1,49 @@
+# One processor for light work
+
+**The problem.** On real machines of one core, a request cost 300 µs more than [the floor's](roofline.md). On machines of two cores, which the full-size fleet has, it cost 585 more. That run also had a larger fleet.
+[All earlier work](request-account.md) on a request's cost had used one core, or cores that were full, so nobody had looked at this case.
+
+Each time that a reader hands a message to a worker or a caller, Go wakes a spare processor. Its thread looks for work, finds none and sleeps again. On two cores a request took 20 context switches, and on one about 11.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Run handlers on the reader's goroutine | Not built. Somebody must read while a handler runs, and starting that goroutine is the same wake-up |
+| Hold the spare processors in a sleep | Not built. Go's monitor would interrupt each a hundred times a second |
+| One processor for the node alone | It runs no code of the user's, so it needs no guard. But it has under a third of the gain |
+| As many processors as the load needs | Not built. While any is idle, each hand-off still wakes one |
+| **One processor or all, by the load and by the length of its pieces (kept)** | `transport/batchpoll/single.go` |
+
+A mean load is not enough to decide by. A process that uses a third of a core may also make a computation of 20 ms now and then, which would hold up every small request, or which would have used several cores.
+So while it has one processor, it adds up the gaps of over 4 ms between its socket reads, as far as it used the CPU in them. If those take over 0.5% of its time, it takes its processors back, and waits twice as long before the next try.
+We did not use Go's histogram of scheduling delays. It does not see a message that waits in a socket, and it does see a stall of the host.
+
+## What it gained
+
+On twenty real machines of two cores, with Larkspur at peak, the whole fleet changed its setting every second ([patch](patches/single-processor-turns.patch)). Each setting had two sets of turns in the one run. The hosts were shared.
+These turns forced the setting, so they show its gain, and not that the rule chooses it there.
+
+| | the machines' CPU, µs a request | a keyed request's mean time in its gateway, ms | those over 80 ms |
+| --- | --- | --- | --- |
+| all processors | 1,865, 1,827 | 25.6, 25.0 | 0.03%, 0.21% |
+| one for the node | 1,808, 1,763 | 26.7, 24.2 | 0.81%, 0.12% |
+| **one for both** | **1,647, 1,634** | 24.7, 24.6 | 0.07%, 0.07% |
+
+The rule itself ran on the rig, on a shared host, with a program of two modules on two machines that shared two cores. Old and new ran side by side, and then changed cores.
+
+| | nodes, µs a request | processes | context switches |
+| --- | --- | --- | --- |
+| before | 241, 236 | 593, 583 | 20.2, 19.9 |
+| after | 200, 197 | 474, 465 | 9.3, 9.2 |
+
+We then gave one request in 200 four parallel computations of about 4 ms. Their process tried a single processor four times in 38 s, for about a second or less each time. The other process and both nodes kept theirs.
+
+## The prices
+
+- A computation that is rare enough to stay under the bound runs on one core, for up to 200 ms.
+- A system call that blocks keeps the one processor until Go's monitor takes it back, which may take 20 ms. That uses no CPU, so the guard does not see it. A machine of one core has always behaved so. We did not measure it.
+- A module that reads `GOMAXPROCS` in a request now often gets 1. It has all its processors while it opens.
+
+**It does not replace [rounds](spare-processors.md).** We had hoped to delete them. With eight machines on five cores, the best rate was 6,887 requests/s with them and 6,174 without, at medians of 10.0 and 5.5 ms.
+That is one search each, and the second had a worse layout.
