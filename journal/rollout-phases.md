@@ -1,6 +1,6 @@
 # What each phase of a rollout costs
 
-**Problem.** Booking p99 through a rollout at peak was 1.3 to 1.45 times that of the 20 s before it. The goals are 1.1, and 2 for the worst second. **Both are still missed.**
+**Problem.** Booking p99 through a rollout at peak was 1.3 to 1.45 times that of the 20 s before it. The goals are 1.1, and 2 for the worst second. **Both were still missed** after these changes, until [the idle class](idle-class.md).
 
 ## The roofline
 

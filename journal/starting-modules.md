@@ -24,7 +24,7 @@ tell. An unprivileged thread cannot leave that class again, so `open` runs on a 
 - **Not covered:** goroutines that `open` starts, and the collector, run at normal priority. A module with many pointers will cost blue more
   than this benchmark shows.
 
-**Idle priority was later removed.** Subprocesses and C threads inherit it from `open`, and stayed at it for good. The [node's pacing](cpu-quota.md) had made it redundant before the cut.
+**Idle priority was later removed.** Subprocesses and C threads inherit it from `open`, and stayed at it for good. The [node's pacing](cpu-quota.md) had made it redundant before the cut. It has since [returned](idle-class.md), for whole processes.
 
 ## A module that opens in a process that serves
 
