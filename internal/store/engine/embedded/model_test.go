@@ -205,3 +205,23 @@ func TestScansSortTheVersionsAndStillShowTheirOwnMoment(t *testing.T) {
 		t.Errorf("only %d runs are sorted, so the rest stay in the way of every later page", len(runs))
 	}
 }
+
+// A sorted run ends the round early. A newer row from beyond that end must wait, or it would take the place of those between.
+func TestARangeSkipsNoRowBetweenDeletedOnesAndANewerOne(t *testing.T) {
+	db := must.Have(pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Logger: silent{pebble.DefaultLogger}}))(t)
+	t.Cleanup(func() { must.Pass(t, db.Close()) })
+	m := newMachine(generationBytes)
+	applied := command{base: m.stamp, stamp: []byte("1")}
+	for i := range runLength {
+		applied.Rows = append(applied.Rows, engine.Row{Key: fmt.Sprintf("r%04d", i)})
+	}
+	applied.Rows[500].Value = []byte("first")
+	must.Have(m.Apply(nil, 1, applied.encode()))(t)
+	held, rows, err := m.open(db)
+	must.Pass(t, err)
+	t.Cleanup(func() { must.Pass(t, rows.Close()) })
+	r := &reader{held: held, rows: rows, pending: []*proposal{{rows: []engine.Row{{Key: "r9999", Value: []byte("last")}}}}}
+	if got := must.Have(r.Range("r", "s", 1, 1<<20))(t); len(got) != 1 || got[0].Key != "r0500" {
+		t.Errorf("the first row is %v, want r0500", got)
+	}
+}

@@ -200,8 +200,9 @@ func (l *lowestRows) add(row engine.Row) {
 	}
 }
 
-// trim leaves the newest row of each key, in order.
+// trim leaves the newest row of each key below to, in order. A sorted run may have lowered to since a row was added.
 func (l *lowestRows) trim() {
+	l.rows = slices.DeleteFunc(l.rows, func(row engine.Row) bool { return row.Key >= l.to })
 	slices.SortStableFunc(l.rows, func(a, b engine.Row) int { return cmp.Compare(a.Key, b.Key) })
 	l.rows = slices.CompactFunc(l.rows, func(a, b engine.Row) bool { return a.Key == b.Key })
 	if len(l.rows) > l.limit {
