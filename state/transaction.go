@@ -18,7 +18,7 @@ var ErrTooLarge = txn.ErrTooLarge
 
 // Atomically runs body once, as a transaction. That covers every operation on a table or counter
 // that is made with body's ctx, also in the methods that it calls, wherever they run.
-// Transactions are strictly serializable. While body runs, any use of the outer ctx gets an error, on any goroutine.
+// Transactions are strictly serializable. If body, or a goroutine that it starts, uses the outer ctx instead, it gets an error.
 //
 //	err := state.Atomically(ctx, func(ctx context.Context) error {
 //		if _, err := Debit.Call(ctx, payment); err != nil {
@@ -44,6 +44,6 @@ func Atomically(ctx context.Context, body func(ctx context.Context) error) error
 func Flush(ctx context.Context) error { return table.Flush(ctx) }
 
 // Outside returns a context that is in no transaction. Use it for a write that must be kept whatever
-// becomes of the transaction, for a Scan, and for a goroutine that runs beside a transaction or outlasts it.
+// becomes of the transaction, for a Scan, and for work that outlasts the function that starts it.
 // It must not use a record that the transaction has written, or it waits until that has timed out.
 func Outside(ctx context.Context) context.Context { return txn.Outside(ctx) }

@@ -100,7 +100,7 @@ func runApart[A, R any](c callState, b *decl.Bound[A, R], arg A) (zero R, _ erro
 		frame  frame
 		result R
 		err    error
-	}{callState: c, frame: frame{scope: s, at: c.site.To, depth: int32(c.depth)}, err: errExited}
+	}{callState: c, frame: frame{scope: s, at: c.site.To, depth: c.depth}, err: errExited}
 	s.followCaller()
 	over := s.own.Done()
 	go func() {

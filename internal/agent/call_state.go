@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/agent/decl"
+	"github.com/placewell/placewell/internal/agent/goroutine"
 	"github.com/placewell/placewell/internal/agent/host"
 	"github.com/placewell/placewell/internal/agent/spans"
 	"github.com/placewell/placewell/internal/agent/timing"
@@ -50,8 +51,8 @@ type callCleanup struct {
 	span   spans.Span
 	timed  *timing.Span
 	txn    *txn.Scope
-	// resumeBody is set if the call was made outside the transaction whose body makes it.
-	resumeBody func()
+	// bodyLabels is set if a transaction's body makes the call, which may change them.
+	bodyLabels goroutine.Labels
 	// recursive is the scope of a call that is counted in a recursion.
 	recursive *scope
 	listed    *cancellable
@@ -64,8 +65,8 @@ func (t *callCleanup) release(err *error) {
 	if t.txn != nil {
 		t.txn.Leave(*err)
 	}
-	if t.resumeBody != nil {
-		t.resumeBody()
+	if t.bodyLabels != (goroutine.Labels{}) {
+		t.bodyLabels.Restore()
 	}
 	if t.meter != nil {
 		t.meter.EndCall(t.paused)
@@ -85,7 +86,7 @@ func (t *callCleanup) release(err *error) {
 // begin looks for a replica here, or else says why the call is not made.
 func (c *callState) begin(ctx context.Context, m *decl.Method) (err error) {
 	from, ok := ctx.(*frame)
-	if ok && !from.scope.metadata.traced() && !from.scope.timed.Open() && from.scope.txn == nil && !txn.InBody() && !from.loan.Lent() {
+	if ok && !from.scope.metadata.traced() && !from.scope.timed.Open() && from.scope.txn == nil && !txn.InBody() {
 		c.scope = from.scope
 	} else if from, err = c.derive(ctx, m); err != nil {
 		return err
@@ -100,7 +101,7 @@ func (c *callState) begin(ctx context.Context, m *decl.Method) (err error) {
 		}
 		site = from.at.AddSite(to.binding, to.index, a.host.Replica(to.module) != nil)
 	}
-	c.from, c.site, c.depth = from, site, int(from.depth)+1
+	c.from, c.site, c.depth = from, site, from.depth+1
 	if d := a.config.Divert; site.Node.Refusal.Load() == nil && (d == nil || !d.Armed.Load() || !d.Wants(int(site.Method))) {
 		c.replica = a.host.Replica(int(site.Module))
 	}
@@ -210,20 +211,10 @@ func (c *callState) enter() *frame {
 	if c.apart || c.sampled {
 		return nil
 	}
-	if c.counted && c.mayOverlap() {
-		return &frame{scope: s, at: site.To, depth: int32(c.depth)}
-	}
 	if uint(site.Frame) < uint(len(s.frames)) { // as s.frame, without a look at the position
 		return &s.frames[site.Frame]
 	}
 	return s.frame(site.To, c.depth)
-}
-
-// mayOverlap reports whether a counted call may run beside another from the same site. Two such runs must not
-// share a frame, since each may lend its context to a transaction. Without an owner, every call is counted.
-func (c *callState) mayOverlap() bool {
-	r := c.scope.request
-	return r.owner != 0 || int(r.calls.Load()) != c.depth
 }
 
 // leave is deferred. It turns a method's panic into its error.

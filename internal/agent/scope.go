@@ -94,13 +94,12 @@ type scope struct {
 	toLease, toParent lifetime.Link
 }
 
-// frame is the context of a method or handler. It is immutable but for its loan.
+// frame is the context of a method or handler. It is immutable.
 type frame struct {
 	scope *scope
 	at    *traffic.Position
 	// depth is how many calls lie between it and its handler or task.
-	depth int32
-	loan  txn.Loan
+	depth int
 	// meter is set if this run is sampled.
 	meter *traffic.Meter
 }
@@ -121,13 +120,13 @@ func (a *Agent) arrive(parent context.Context, e *versionState, node *traffic.No
 	n := new(arrival)
 	n.agent, n.request, n.parent, n.lease = a, &n.shared, parent, a.lease.term.Load().ctx
 	n.shared.origin = parent
-	n.first = frame{scope: &n.scope, at: &node.Entry.Position, depth: int32(depth)}
+	n.first = frame{scope: &n.scope, at: &node.Entry.Position, depth: depth}
 	n.shared.versionState, n.shared.workload, n.shared.chain.tree = e, &a.workload, rand.Uint64()
 	if below := node.Entry.Frames(); len(below) > 0 {
 		n.frames = make([]frame, len(below))
 		for i, each := range below {
 			f := &n.frames[i]
-			f.scope, f.at, f.depth = &n.scope, each.Position, int32(depth+each.Depth)
+			f.scope, f.at, f.depth = &n.scope, each.Position, depth+each.Depth
 		}
 	}
 	return &n.first
@@ -138,7 +137,7 @@ func (s *scope) frame(at *traffic.Position, depth int) *frame {
 	if i := at.Frame(); uint(i) < uint(len(s.frames)) {
 		return &s.frames[i]
 	}
-	return &frame{scope: s, at: at, depth: int32(depth)}
+	return &frame{scope: s, at: at, depth: depth}
 }
 
 // context returns the real context that stands behind the scope's frames.
@@ -230,8 +229,6 @@ func (f *frame) Value(key any) any {
 		return f.scope.agent.session
 	case txn.Key:
 		return f.scope.txn
-	case txn.LoanKey:
-		return &f.loan
 	case outcome.WitnessKey:
 		return f.scope.request
 	}
@@ -255,5 +252,5 @@ func frameOf(ctx context.Context) *frame {
 // metered returns a frame for a sampled run at a position, on the calling goroutine,
 // which must stop its meter.
 func (s *scope) metered(at *traffic.Position, depth int) *frame {
-	return &frame{scope: s, at: at, depth: int32(depth), meter: at.Node.Start()}
+	return &frame{scope: s, at: at, depth: depth, meter: at.Node.Start()}
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strings"
 
+	"github.com/placewell/placewell/internal/agent/goroutine"
 	"github.com/placewell/placewell/internal/agent/txn"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/release"
@@ -31,12 +32,16 @@ func (c *callState) enterTransaction(ctx context.Context) (err error) {
 	if err := txn.CheckContext(ctx); err != nil {
 		return err
 	}
+	inBody := txn.InBody()
+	if inBody {
+		c.cleanup.any, c.cleanup.bodyLabels = true, goroutine.CurrentLabels()
+	}
 	switch caller := txn.Of(ctx); {
 	case caller != nil:
 		c.cleanup.any = true
 		c.cleanup.txn, err = caller.Enter()
-	case txn.InBody():
-		c.cleanup.any, c.cleanup.resumeBody = true, txn.SuspendBody()
+	case inBody:
+		txn.SuspendBody()
 	}
 	return err
 }

@@ -1,11 +1,12 @@
 # A goroutine that used the outer context missed its transaction
 
 - **Found by:** a model, by reading. The manual warned of it, and nothing refused it.
-- **How it showed:** A body gave work to a goroutine, whose closure held the context from outside `Atomically`. The write was made at once, and stayed when the body failed.
+- **How it showed:** A body started a goroutine, whose closure held the context from outside `Atomically`. The write was made at once, and stayed when the body failed.
 - **Cause:** The guard went by goroutine, so it knew only the one that ran the body.
-- **Fix:** The context that `Atomically` is given is lent to the body, and any goroutine's use of it is refused until the body returns. Goroutines that
-  work apart each take their own `state.Outside`. Local calls from one site used to share a context, which remote calls never do. So a local call that may overlap another now gets its own.
-- **Not chosen:** Profiler labels, which a goroutine inherits, would spare independent goroutines the `Outside`. They miss a pool's worker that is older than the body, and `pprof.Do` replaces them.
-- **What is left:** `Atomically(state.Outside(ctx), ...)` borrows only the new context. Another goroutine may go on using `ctx`, which is what `Outside` asks for.
-- **Cost:** One allocation of 32 bytes for a local call that a handler makes from another goroutine with its plain context.
-- **Tests:** `TestNoGoroutineCanUseTheContextThatABodyHasBorrowed`, `TestCallsSideBySideEachHaveAContextToLend`.
+- **The first fix was wrong:** It refused the outer context to every goroutine while a body ran. So a job's workers that shared one context failed whenever two overlapped.
+- **Fix:** A body sets a profiler label, which its goroutines inherit. They are refused the outer contexts for as long as they live, and no other goroutine is.
+  To end the refusal with the body would let a race decide. Another body's context is not refused, so a pool's worker that one body started can serve the next.
+- **What is left:** Nothing ties a body to a goroutine that it did not start, such as an older worker of a pool. `pprof.Do` with a context that is not the body's drops the label.
+  A worker that a body started cannot later use that request's plain context.
+- **Cost:** Setting the label takes 0.4 µs and five allocations, and reading it 35 ns, on a shared host. A goroutine with no labels only tests a pointer.
+- **Tests:** `TestNoDescendantOfABodyCanUseTheOuterContext`, `TestOtherGoroutinesShareTheOuterContextWhileABodyRuns`, `TestAWorkerThatOneBodyStartedCanServeAnother`, `TestAProgramsOwnLabelsDoNotHideABody`.

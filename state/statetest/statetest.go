@@ -122,7 +122,7 @@ func (s *Store) deploy(tables []Table, consent schema.Consent) *Version {
 	session := table.NewSession(table.Config{Store: s.memory, Version: number, Tables: append([]Table{}, tables...)})
 	session.SetPolicy(new(s.catalog.Policy(number)))
 	s.t.Cleanup(session.Close)
-	version := &Version{context.WithValue(state.Outside(s.t.Context()), table.SessionKey{}, session), session, slices.Clone(tables)}
+	version := &Version{context.WithValue(s.t.Context(), table.SessionKey{}, session), session, slices.Clone(tables)}
 	s.versions = append(s.versions, version)
 	s.restartExpiry()
 	return version

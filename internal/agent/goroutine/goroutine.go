@@ -1,4 +1,4 @@
-// Package goroutine tells one goroutine from another, in about a nanosecond.
+// Package goroutine tells one goroutine from another, in about a nanosecond, and lets one pass a value to those that it starts.
 package goroutine
 
 // ID names a goroutine for as long as it runs. The zero ID names none.

@@ -1,9 +1,9 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 
 	"github.com/placewell/placewell/internal/agent/goroutine"
@@ -11,131 +11,80 @@ import (
 )
 
 // The body of Atomically can still see its caller's context. A step that it took with that one would silently
-// miss the transaction, or outlive a nested body's failure, so the step is refused. The context that Atomically
-// is given is lent to the body, and no goroutine may use it meanwhile. The goroutine that runs the body
-// is also refused every other context of its request, unless that has left the transaction on purpose.
+// miss the transaction, or outlive a nested body's failure, so the step is refused. So is that of any goroutine which
+// descends from the body, even after the body has returned, since the answer must not depend on which of them is first.
 
-var errOuterContext = errors.New("this is inside state.Atomically, but the context is from outside it; " +
+var errOuterContext = errors.New("this is inside state.Atomically, or a goroutine that was started there, but the context is from outside it; " +
 	"use the one that the body was given, or state.Outside")
 
-var errLent = errors.New("a state.Atomically is running, but the context is from outside it; " +
-	"use the one that the body was given, or give each goroutine that is no part of the body its own state.Outside(ctx)")
-
-// A Loan says whether a context, with all that the program derives from it, is lent to a body.
-type Loan struct{ lent atomic.Bool }
-
-// LoanKey is the context key of a *Loan.
-type LoanKey struct{}
-
-// Lent reports whether a body runs on the context.
-func (l *Loan) Lent() bool { return l.lent.Load() }
-
-// A part is the context of a body, or one that has left its transaction on purpose.
-type part struct {
-	context.Context
-	scope *Scope
-	loan  Loan
-}
-
-// outside is the value of Key in a part with no scope.
-type outside *part
-
-func (p *part) Value(key any) any {
-	switch key.(type) {
-	case LoanKey:
-		return &p.loan
-	case Key:
-		if p.scope == nil {
-			return outside(p)
-		}
-		return p.scope
-	}
-	return p.Context.Value(key)
-}
-
-// With returns a context in s.
-func With(ctx context.Context, s *Scope) context.Context { return &part{Context: ctx, scope: s} }
-
-// Outside returns a context that is in no transaction.
-func Outside(ctx context.Context) context.Context { return With(ctx, nil) }
-
 var (
-	// bodies maps each goroutine that runs a body to its innermost runningBody.
-	bodies sync.Map
+	// bodies has the innermost body that each goroutine runs, or descends from.
+	bodies = goroutine.NewInherited[origin]("placewell_atomically")
 	// everBody spares a program that has no body the look at bodies.
 	everBody atomic.Bool
 )
 
-type runningBody struct {
-	scope *Scope
-	// request and outer are the values of outcome.WitnessKey and Key in the context that Atomically was given.
-	request, outer any
+// An origin has the values of outcome.WitnessKey and Key in the context that Atomically was given.
+type origin struct{ request, outer any }
+
+// An outside is the value of Key in a context that has left its transaction on purpose.
+type outside struct{ left *Scope }
+
+// Outside returns a context that is in no transaction.
+func Outside(ctx context.Context) context.Context {
+	return context.WithValue(ctx, Key{}, &outside{lastScope(ctx.Value(Key{}))})
+}
+
+// lastScope takes a value of Key, and returns the scope that its context is in or has left, or nil.
+func lastScope(value any) *Scope {
+	if o, ok := value.(*outside); ok {
+		return o.left
+	}
+	s, _ := value.(*Scope)
+	return s
 }
 
 // Run runs a body in s, which is from New or Enter.
 func (s *Scope) Run(ctx context.Context, body func(context.Context) error) error {
-	if loan, ok := ctx.Value(LoanKey{}).(*Loan); ok {
-		if loan.lent.Swap(true) {
-			return errLent
-		}
-		defer loan.lent.Store(false)
+	if !everBody.Load() {
+		everBody.Store(true)
 	}
-	if id := goroutine.Current(); id != 0 {
-		if !everBody.Load() {
-			everBody.Store(true)
-		}
-		outer, nested := bodies.Swap(id, runningBody{s, ctx.Value(outcome.WitnessKey{}), ctx.Value(Key{})})
-		defer restoreBody(outer, nested)
-	}
-	return body(With(ctx, s))
+	from := origin{ctx.Value(outcome.WitnessKey{}), ctx.Value(Key{})}
+	s.around = lastScope(from.outer)
+	defer goroutine.CurrentLabels().Restore()
+	return body(With(bodies.Set(ctx, from), s))
 }
 
-func restoreBody(body any, hadBody bool) {
-	if hadBody {
-		bodies.Store(goroutine.Current(), body)
-	} else {
-		bodies.Delete(goroutine.Current())
-	}
-}
-
-// InBody reports whether the calling goroutine runs a body.
+// InBody reports whether the calling goroutine runs a body, or descends from one.
 func InBody() bool { return everBody.Load() && hasBody() }
 
-func hasBody() bool {
-	_, found := bodies.Load(goroutine.Current())
-	return found
-}
+func hasBody() bool { return bodies.Get() != nil }
 
-// CheckContext returns an error if ctx is lent, or if the calling goroutine runs a body and ctx is from outside that.
+// CheckContext returns an error if the calling goroutine is InBody, and ctx is from outside that.
 func CheckContext(ctx context.Context) error {
 	if !everBody.Load() {
 		return nil
 	}
-	if body, found := bodies.Load(goroutine.Current()); found && !body.(runningBody).allows(ctx) {
+	if from := bodies.Get(); from != nil && from.isOuter(ctx) {
 		return errOuterContext
-	}
-	if loan, ok := ctx.Value(LoanKey{}).(*Loan); ok && loan.Lent() {
-		return errLent
 	}
 	return nil
 }
 
-func (b runningBody) allows(ctx context.Context) bool {
-	if ctx.Value(outcome.WitnessKey{}) != b.request {
-		return true // Another module's own context may be used here, as it may in another process.
+func (o *origin) isOuter(ctx context.Context) bool {
+	if ctx.Value(outcome.WitnessKey{}) != o.request {
+		return false // Another module's own context may be used here, as it may in another process.
 	}
-	if left, ok := ctx.Value(Key{}).(outside); ok {
-		return left != b.outer
+	if left, ok := ctx.Value(Key{}).(*outside); ok {
+		return left == o.outer
 	}
-	s := Of(ctx)
-	for s != nil && s != b.scope {
-		s = s.parent
+	// The walk ends at nil, which is the scope of a context in no transaction.
+	used, s := Of(ctx), lastScope(o.outer)
+	for s != nil && s != used {
+		s = cmp.Or(s.parent, s.around)
 	}
-	return s != nil
+	return s == used
 }
 
-// SuspendBody lets a local method run outside the transaction, until resume is called.
-func SuspendBody() (resume func()) {
-	body, found := bodies.LoadAndDelete(goroutine.Current())
-	return func() { restoreBody(body, found) }
-}
+// SuspendBody lets a local method run outside the transaction, until the goroutine's labels are restored.
+func SuspendBody() { bodies.Clear() }

@@ -3,6 +3,8 @@ package txn_test
 import (
 	"context"
 	"errors"
+	"runtime"
+	"runtime/pprof"
 	"strings"
 	"sync"
 	"testing"
@@ -43,34 +45,115 @@ func TestABodyCannotUseAnOuterContextOfAnyKind(t *testing.T) {
 	})
 }
 
-func TestNoGoroutineCanUseTheContextThatABodyHasBorrowed(t *testing.T) {
+func wantOuterRefused(outer context.Context, t *testing.T) {
+	t.Helper()
+	write := func(ctx context.Context) error { return add(ctx, "stray", 1) }
+	derived, cancel := context.WithCancel(outer)
+	defer cancel()
+	for _, err := range []error{write(outer), write(derived), call(outer, near, write), call(outer, far, write), state.Atomically(outer, write)} {
+		if err == nil || !strings.Contains(err.Error(), "the context is from outside it") {
+			t.Errorf("a step with the outer context gave %v", err)
+		}
+	}
+}
+
+func onAnotherGoroutine(work func()) {
+	var running sync.WaitGroup
+	running.Go(work)
+	running.Wait()
+}
+
+func TestNoDescendantOfABodyCanUseTheOuterContext(t *testing.T) {
 	inEachLayout(t, func(t *testing.T, p *placewelltest.Program) {
-		write := func(ctx context.Context) error { return add(ctx, "stray", 1) }
+		keep := func(ctx context.Context) (err error) {
+			onAnotherGoroutine(func() { err = add(ctx, "kept", 1) })
+			return err
+		}
 		part := func(outer context.Context) error {
-			derived, cancel := context.WithCancel(outer)
-			defer cancel()
-			begun, result := make(chan context.Context), make(chan error)
-			go func() { // It is older than the body, as a pool's worker is.
-				inner := <-begun
-				for _, err := range []error{write(outer), write(derived), call(outer, near, write), call(outer, far, write), state.Atomically(outer, write)} {
-					if err == nil || !strings.Contains(err.Error(), "state.Outside") {
-						t.Errorf("a step with the outer context gave %v", err)
-					}
+			returned := make(chan struct{})
+			var late sync.WaitGroup
+			err := state.Atomically(outer, func(inner context.Context) (err error) {
+				grandchild := func() {
+					wantOuterRefused(outer, t)
+					err = errors.Join(add(inner, "a", 1), call(state.Outside(outer), far, keep))
 				}
-				result <- errors.Join(add(inner, "a", 1), call(state.Outside(outer), far, func(ctx context.Context) error { return add(ctx, "kept", 1) }))
-			}()
-			err := state.Atomically(outer, func(inner context.Context) error {
-				begun <- inner
-				return <-result
+				onAnotherGoroutine(func() { onAnotherGoroutine(grandchild) })
+				late.Go(func() {
+					<-returned
+					runtime.GC()
+					wantError(t, call(state.Outside(outer), near, keep), nil)
+					wantOuterRefused(outer, t)
+				})
+				return err
 			})
+			close(returned)
+			late.Wait()
 			return errors.Join(err, add(outer, "after", 1))
 		}
 		wantError(t, errors.Join(part(p.Context()), call(p.Context(), near, part), state.Atomically(p.Context(), part)), nil)
-		wantBalances(p.Context(), t, map[string]int{"a": 3, "kept": 3, "after": 3, "stray": 0})
+		wantBalances(p.Context(), t, map[string]int{"a": 3, "kept": 6, "after": 3, "stray": 0})
 	})
 }
 
-func TestCallsSideBySideEachHaveAContextToLend(t *testing.T) {
+func TestOtherGoroutinesShareTheOuterContextWhileABodyRuns(t *testing.T) {
+	inEachLayout(t, func(t *testing.T, p *placewelltest.Program) {
+		write := func(ctx context.Context) error { return add(ctx, "beside", 1) }
+		part := func(shared context.Context) error {
+			begun, result := make(chan struct{}), make(chan error)
+			go func() {
+				<-begun
+				result <- errors.Join(write(shared), call(shared, near, write), call(shared, far, write), state.Atomically(shared, write))
+			}()
+			return state.Atomically(shared, func(context.Context) error {
+				close(begun)
+				return <-result
+			})
+		}
+		wantError(t, errors.Join(part(p.Context()), call(p.Context(), near, part), state.Atomically(p.Context(), part)), nil)
+		wantBalances(p.Context(), t, map[string]int{"beside": 12})
+	})
+}
+
+func TestAWorkerThatOneBodyStartedCanServeAnother(t *testing.T) {
+	inEachLayout(t, func(t *testing.T, p *placewelltest.Program) {
+		work, results := make(chan context.Context), make(chan error)
+		defer close(work)
+		start := sync.OnceFunc(func() {
+			go func() {
+				for ctx := range work {
+					results <- add(ctx, "a", 1)
+				}
+			}()
+		})
+		for range 2 {
+			wantError(t, state.Atomically(p.Context(), func(ctx context.Context) error {
+				start()
+				work <- ctx
+				return <-results
+			}), nil)
+		}
+		wantBalances(p.Context(), t, map[string]int{"a": 2})
+	})
+}
+
+func TestAProgramsOwnLabelsDoNotHideABody(t *testing.T) {
+	inEachLayout(t, func(t *testing.T, p *placewelltest.Program) {
+		outer, labels := p.Context(), pprof.Labels("own", "label")
+		wantError(t, state.Atomically(outer, func(ctx context.Context) error {
+			pprof.Do(ctx, labels, func(context.Context) { wantOuterRefused(outer, t) })
+			defer wantOuterRefused(outer, t)
+			return call(ctx, near, func(ctx context.Context) error {
+				pprof.Do(ctx, labels, func(context.Context) {})
+				return call(state.Outside(ctx), near, func(ctx context.Context) (err error) {
+					pprof.Do(ctx, labels, func(ctx context.Context) { err = add(ctx, "kept", 1) })
+					return err
+				})
+			})
+		}), nil)
+	})
+}
+
+func TestCallsSideBySideEachRunATransaction(t *testing.T) {
 	inEachLayout(t, func(t *testing.T, p *placewelltest.Program) {
 		fanOut := func(ctx context.Context) error {
 			var inside, calls sync.WaitGroup

@@ -76,6 +76,8 @@ type branch struct {
 type Scope struct {
 	*branch
 	parent *Scope
+	// around is set for a body. It is the scope that the outer context is in or has left, and never changes.
+	around *Scope
 	// running counts the operations that a caller is waiting for, and the open scopes just below.
 	running int
 	wrote   bool
@@ -92,6 +94,9 @@ func Of(ctx context.Context) *Scope {
 	s, _ := ctx.Value(Key{}).(*Scope)
 	return s
 }
+
+// With returns a context in s.
+func With(ctx context.Context, s *Scope) context.Context { return context.WithValue(ctx, Key{}, s) }
 
 // New starts a transaction. It costs nothing in the store until its first step or remote call.
 func New(ctx context.Context, store kv.Store) *Scope {
