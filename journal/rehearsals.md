@@ -10,3 +10,22 @@ The smallest clusters that answer are 20 machines of one core, and 36 of two cor
 3. Does anything that zones and continuous backup added grow with the fleet? The step between 36 machines and the full size is 156.
 4. Does the idle class help where the limit is a hypervisor's quota? The rig has none.
 5. Do batched wake-ups, or fewer Go processors on two cores, save CPU where each wake-up traps to a hypervisor?
+
+## What the runs showed
+
+[Every run](runs/rehearsals.txt) is kept. The hypervisor took from 2% to 48% of a host's time, and that changed from minute to minute. So two runs of one build differ
+by more than two builds do, and only variants that take turns each second can show a gain of a few percent.
+
+| Finding | What was done |
+| --- | --- |
+| The rollout that was calmer on the rig was no calmer on real machines: 145 ms after 99, where v0.6.0 had 115 after 87. Another took 86 s to cut, and outlasted its run. | The next row. |
+| In two rollouts of four, a machine of 4 GiB froze for over 10 s, and the kernel then killed green. That failed 166 and 1,214 requests. The rig's machines share one large memory, so it could not show this. | Green left prefaulted memory unused. With that fixed, two rollouts had 1.15 and 1.04 times the p99 before them, and no machine had under 190 MiB available. |
+| Our gap to the floor was 300 µs a request on one core, and 585 on two. | Go woke its spare processor for each hand-off. With one processor, CPU fell by 11% in turns of a second. |
+| A zone's loss broke no promise, and failed under 0.1 s of traffic, whether it was killed, cut off or lossy. But the planner regrouped during the cut. | It now holds its layout through a loss and a return. |
+| After a kill, p99 stayed at 2.1 and 2.75 times the steady figure on 36 and 156 machines. Each store host had three replicas, and the survivors' networks were full at about 25,000 packets a second. | With a host for each replica, and the planner's change, it was 0.89 on 36 machines. The two were not measured apart. |
+| A continuous backup of nine shards to one SeaweedFS server was never over 2.5 s old, even through the zone's loss. | Nothing. |
+
+## Mistakes
+
+- We ran the one-core series in the same cluster as the 156 machines. The hosts' network has a burst every 2 s that grows with their number, and it doubled the p99 of every other second.
+- We gave one cluster back while a run of v0.6.0 was still going, and lost that run.
