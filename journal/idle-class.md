@@ -40,12 +40,15 @@ We had expected the cut's second to need warm caches and pools. In `perf` on fiv
 
 ## Real machines
 
-**No gain was shown there.** On 20 one-core machines at peak, a build with the class had ratios of 1.7 and 1.95, and v0.6.0 had 1.3 to 1.5. One of those two runs met [a bug](bugs/prefault-fills-the-machine.md).
+**The first runs showed no gain.** On 20 one-core machines at peak, a build with the class had ratios of 1.7 and 1.95, and v0.6.0 had 1.3 to 1.5. One of those two runs met [a bug](bugs/prefault-fills-the-machine.md).
 Hosts that are 70% busy stall for their quota, and every second second was slow with no rollout. On 156 two-core machines the ratio was 1.24, and the p99 of 116 ms was level with the floor's 113.
 
 `perf` on two of the one-core machines showed green using 0.45 and 0.9 s. The node's own overhead, which the budget is not charged for, was up to 0.3 s for the reserve and 0.15 s for the throttle.
 If the reserve was looked at between giving a step and the process's taking it, it took the pages back, and then saw growth and polled every 12 ms. Given pages now count as the process's at once.
 A slot that began over 10 s after the fetch also hashed the binary again, unpaced. Neither fix was measured alone.
+
+With all of these changes and others (3b5e9a9b), two runs on 20 one-core machines had a p99 of 156 ms after 137, and 127 after 122. Those are ratios of 1.14 and 1.04, with worst seconds of 2.7 and 1.5.
+On 20 two-core machines the ratios were 0.81 and 1.27, and v0.6.0's was 1.13. So the goal was met in two runs of four, and the hosts' noise is as large as any gain.
 
 ## What grows with the fleet
 

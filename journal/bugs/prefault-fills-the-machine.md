@@ -10,6 +10,7 @@ A program that advises its heap and then allocates 1,585 MiB in modules' sizes s
 but on eight machines the fullest held 3,336 MiB, against 3,329 with v0.6.0.
 
 **Fix.** Only the last unbroken part of the range is prefaulted, and a gap below it takes the small spans. The same program skipped nothing in 600 starts.
+In two more rollouts on such machines, none had under 192 MiB available. That is too few to prove the cause.
 
 The freeze was a fault of its own, since the kernel evicts every program's code before it kills one. The node now kills a starting version once the host has under 32 MiB available.
 It does not see a cgroup's limit, and a version that starts after its cut is not killed.
