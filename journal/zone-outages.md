@@ -69,3 +69,29 @@ The floor is about 4%, since the ledger may have only two replicas there, and ge
 
 On the rig, an evacuated zone's loss still showed: the p99 was 1.7 times the steady figure, and fell to 1.1 times when the loss ended, with the zone still withheld.
 A router whose partner is backed up turns to its least busy peer, and the evacuated ones are idle. They are now left out of the others' peers until their zone begins its way back.
+
+## Where it stands
+
+The rig had 24 one-core machines that were about half busy, on a virtual machine that ran nothing else, though its host was shared. The leading manager's zone was struck. Each cell has
+one run before and one after the fixes that followed the collapse above, with the same seed. The later build also has other work on rollouts and on a request's CPU, so the gain is not these fixes' alone.
+
+    bench/rig/rig workloads/larkspur.json --machines 24 --packet-us 80 --load 0.6 --memory-scale 0.3 \
+        --ramp 20:0.2,8:0.5 --steady 20 --rollout 95 --scenario zone-kill --seed 1
+
+| | killed (seed 1) | cut off (2) | loses 2% (3) | goal |
+| --- | --- | --- | --- | --- |
+| failures, in seconds of traffic | 10.4, then 0.05 | 0.08, 0.09 | 0, 0 | 1 |
+| the last of them, s | 65, 0.1 | 1.6, 2.8 | | 15 |
+| booking p99 from 30 s on, over the steady figure | none, 1.27 | 2.15, 1.42 | 1.70, 1.2* | 1.5 |
+| the same over the 30 s after the return, later build only | 1.81 | 1.87 | 1.1* | not felt |
+| command to cut, s | 102, 45 | 58, 65 | 35, 41 | |
+
+*Over the 48 ms of the ten seconds before. The report's steady figure was 390 ms, from earlier seconds that we did not look at.
+
+The later runs broke no promise and moved no module from 20 s before the fault. None had a regrouping under way, so the collapse's own case was tried again only in simulation.
+
+**The return is still felt.** The p99 was up to twice that of the loss for 3 to 6 s, and 2.5 times in one second. That began 10 s after the return in both runs, although their ramps began 4 s apart.
+So we suspect the store's replica, which took 30 s to catch up and shares its leader's cores on the rig. That is not shown. On 36 real machines with nine store hosts, one killed zone had 0.89 times
+the steady p99 from 30 s on, and 0.90 through its return. Those hosts' steady seconds ranged from 48 to 116 ms.
+
+The lossy zone kept its work for 11 s, against 3 s in the earlier run. The mean CPU was 59% just then, so the others seemed to lack room. They were about 72% busy once they had its work.
