@@ -11,6 +11,7 @@ of its own. So a move, a backup and a restore copy the rows of a slot as bytes, 
 such as the intent of an insert, travels like any other.
 
 A shard may keep other rows to find its work quickly, as it does with alarms. It must be able to make them again from a slot's rows when the slot arrives.
+The front of a [queue of tasks](tasks.md) is an ordinary record in the queue's slot instead, and so travels with it.
 
 ## 2. Keys share a slot through a pinned space
 
