@@ -22,9 +22,12 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [roofline](roofline.md) | What a request must cost on a one-core machine, and what is left to gain |
 | [least-path](least-path.md) | The least that a request, a call and a write need, and what each layer earns |
 | [rollout-phases](rollout-phases.md) | What each phase of a rollout costs |
+| [idle-class](idle-class.md) | A rollout in the kernel's idle class, and its cost on a large fleet |
 | [zone-placement](zone-placement.md) | Keeping calls in their zone |
 | [zone-faults](zone-faults.md) | How work leaves a cut-off or lossy zone, and returns |
+| [zone-outages](zone-outages.md) | Why the planner holds its layout through a zone's loss and return |
 | [full-size](full-size.md) | 600 machines at 250,000 requests a second |
+| [rehearsals](rehearsals.md) | Zones and rollouts of v0.7.0 on real machines |
 | [sick-machines](sick-machines.md) | Steering around a frozen, slow or lossy machine |
 | [earlier-figures](earlier-figures.md) | Measurements of single parts, with their methods |
 | **Calls** | |
@@ -81,8 +84,11 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [shared-rows](shared-rows.md) | The rules that transactions, backups and moves share |
 | [transactions-in-the-store](transactions-in-the-store.md) | Locks, decisions and counters, and where they depart from the design |
 | [transactions-in-programs](transactions-in-programs.md) | Who commits, the outcome `aborted`, and where a booking's CPU goes |
+| [tasks](tasks.md) | How tasks are stored and claimed |
+| [indexes](indexes.md) | Why indexes are declared by fields, and tolerate stale entries |
 | [continuous-backup](continuous-backup.md) | Shipping the log, and restoring to one instant |
 | [slot-moves](slot-moves.md) | Copying a slot while it serves, and a leader's memory |
+| [maintenance-pacing](maintenance-pacing.md) | Why moves were felt, a large shard's memory, and the soak |
 | [table-expiry](table-expiry.md) | Dates in rows, and walks that resume |
 | [manager-at-scale](manager-at-scale.md) | One leader and 5,000 nodes |
 | **Placement** | |
