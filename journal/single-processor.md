@@ -16,7 +16,7 @@ Each time that a reader hands a message to a worker or a caller, Go wakes a spar
 | **One processor or all, by the load and by the length of its pieces (kept)** | `transport/batchpoll/single.go` |
 
 A mean load is not enough to decide by. A process that uses a third of a core may also make a computation of 20 ms now and then, which would hold up every small request, or which would have used several cores.
-So while it has one processor, it adds up the gaps of over 4 ms between its socket reads, as far as it used the CPU in them. If those take over 0.5% of its time, it takes its processors back, and waits twice as long before the next try.
+So while it has one processor, it adds up how far the gaps between its uses of sockets go beyond 4 ms, as far as it used the CPU in them. If that is over 0.5% of its time, it takes its processors back, and waits twice as long before the next try.
 We did not use Go's histogram of scheduling delays. It does not see a message that waits in a socket, and it does see a stall of the host.
 
 ## What it gained
@@ -39,10 +39,15 @@ The rule itself ran on the rig, on a shared host, with a program of two modules 
 
 We then gave one request in 200 four parallel computations of about 4 ms. Their process tried a single processor four times in 38 s, for about a second or less each time. The other process and both nodes kept theirs.
 
+**A mistake on the way.** The guard first counted the whole of each gap between two reads, and the figures from the rig above are of that form. But a backlog of small requests is also served between two reads.
+On contended cores, Larkspur's two processes therefore kept one processor for only 30 and 52% of the time. With writes counted too, and only a gap's excess, they kept it for 95 and 100%.
+With the first form, twenty real machines spent 1,520 and 1,350 µs a request without stolen time, against 1,560 for v0.6.0 and 1,140 for the floor. The present form has not run on real machines.
+
 ## The prices
 
 - A computation that is rare enough to stay under the bound runs on one core, for up to 200 ms.
-- A system call that blocks keeps the one processor until Go's monitor takes it back, which may take 20 ms. That uses no CPU, so the guard does not see it. A machine of one core has always behaved so. We did not measure it.
+- A system call that blocks keeps the one processor until Go's monitor takes it back, which may take 20 ms. That uses no CPU, so the guard does not see it. A machine of one core has always behaved so.
+  In a probe with 2,000 messages and 5 to 100 such calls of 10 ms a second, at most 0.4% of messages waited over 4 ms, against 0.2% on two processors.
 - A module that reads `GOMAXPROCS` in a request now often gets 1. It has all its processors while it opens.
 
 **It does not replace [rounds](spare-processors.md).** We had hoped to delete them. With eight machines on five cores, the best rate was 6,887 requests/s with them and 6,174 without, at medians of 10.0 and 5.5 ms.

@@ -42,13 +42,10 @@ var (
 
 // NoteRead counts a read from a socket.
 func NoteRead() {
-	read := reads.Add(1)
-	if read%someReads == 0 {
+	if reads.Add(1)%someReads == 0 {
 		sleep.Wake(readsSignal)
 	}
-	if longWorks.on.Load() {
-		longWorks.note(read)
-	}
+	longWorks.note()
 }
 
 // Run turns batching on and off until ctx ends, or it finds that the system does not support it.

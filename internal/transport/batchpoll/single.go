@@ -14,8 +14,8 @@ const (
 	// It begins below a mean use of singleBelow cores. It ends above singleUpTo, or burstUse in any one review.
 	singleBelow, singleUpTo, burstUse = 0.55, 0.6, 0.85
 	useSmoothing                      = 0.1
-	// A piece of work is long if no socket is read for longWork. Such work may take
-	// longShare of the time, and mostLongWork at once.
+	// Work counts as long once it has gone on for longWork without using a socket. It may do so for longShare
+	// of the time, and mostLongWork at once. So only that share of the messages wait longer than longWork for it.
 	longWork, mostLongWork = 4 * time.Millisecond, 30 * time.Millisecond
 	longShare              = 0.005
 	// Each end doubles the reviews that must pass before the next try, within these bounds.
@@ -53,30 +53,37 @@ func (s singleMode) next(r observation) singleMode {
 var epoch = time.Now()
 
 // longWorkMeter adds up the long pieces of work of a process that has one processor. A gap between
-// two reads counts only as far as the process used the CPU, so neither a lull nor a stall of the host does.
+// two uses of sockets counts only as far as the process used the CPU, so neither a lull nor a stall of the host does.
 type longWorkMeter struct {
-	on atomic.Bool
+	on   atomic.Bool
+	uses atomic.Uint32
 	// These are time.Durations.
-	lastRead, lastCPU, total atomic.Int64
+	lastUse, lastCPU, total atomic.Int64
 }
 
-// note is told the number of each read.
-func (m *longWorkMeter) note(read uint64) {
-	const readsPerSample = 8 // The CPU's clock takes a system call.
+// NoteWrite is told of a write to a socket, so that a backlog of short pieces of work is not taken for a long one.
+func NoteWrite() { longWorks.note() }
+
+// note is told of each use of a socket.
+func (m *longWorkMeter) note() {
+	const usesPerSample = 16 // The CPU's clock takes a system call.
+	if !m.on.Load() {
+		return
+	}
 	now := int64(time.Since(epoch))
-	gap := now - m.lastRead.Swap(now)
-	if gap < int64(longWork) && read%readsPerSample != 0 {
+	gap := now - m.lastUse.Swap(now)
+	if gap < int64(longWork) && m.uses.Add(1)%usesPerSample != 0 {
 		return
 	}
 	cpu := int64(clock.ProcessCPU())
 	if work := min(gap, cpu-m.lastCPU.Swap(cpu)); work >= int64(longWork) {
-		m.total.Add(work)
+		m.total.Add(work - int64(longWork))
 	}
 }
 
 func (m *longWorkMeter) turn(on bool) {
 	if on && !m.on.Load() {
-		m.lastRead.Store(int64(time.Since(epoch)))
+		m.lastUse.Store(int64(time.Since(epoch)))
 		m.lastCPU.Store(int64(clock.ProcessCPU()))
 	}
 	m.on.Store(on)

@@ -64,15 +64,32 @@ func TestAGapBetweenReadsIsLongWorkOnlyIfItUsedTheCPU(t *testing.T) {
 	var m longWorkMeter
 	m.turn(true)
 	time.Sleep(gap)
-	m.note(1)
-	if work := m.take(); work >= gap {
+	m.note()
+	if work := m.take(); work >= gap-longWork {
 		t.Errorf("a lull counted as %v of work", work)
 	}
 	for until := clock.ProcessCPU() + 2*gap; clock.ProcessCPU() < until; {
 		continue
 	}
-	m.note(2)
+	m.note()
 	if work := m.take(); work < gap {
 		t.Errorf("a computation of %v counted as %v", 2*gap, work)
+	}
+}
+
+func TestABacklogOfShortPiecesIsNoLongWork(t *testing.T) {
+	const pieces, piece = 400, longWork / 16
+	longWorks.turn(true)
+	defer longWorks.turn(false)
+	longWorks.take()
+	for range pieces {
+		for until := clock.ProcessCPU() + piece; clock.ProcessCPU() < until; {
+			continue
+		}
+		NoteWrite()
+	}
+	NoteRead()
+	if work := longWorks.take(); work > pieces*piece*3/4 {
+		t.Errorf("%d pieces of %v counted as %v of long work", pieces, piece, work)
 	}
 }

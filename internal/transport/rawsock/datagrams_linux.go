@@ -82,6 +82,7 @@ type datagramWriter struct {
 }
 
 func (w *datagramWriter) write(datagrams []byte, size int) {
+	batchpoll.NoteWrite()
 	d := w.socket
 	d.mu.RLock()
 	defer d.mu.RUnlock()

@@ -151,6 +151,7 @@ func (c *Conn) TryWrite(p []byte) (n int) {
 }
 
 func (c *Conn) noteAnswered() {
+	batchpoll.NoteWrite()
 	at := c.readAt.Swap(0)
 	if at != 0 && time.Since(start)-time.Duration(at) > acknowledgedAfter {
 		_ = c.raw.Control(delayAcknowledgements) // it fails only once closed
