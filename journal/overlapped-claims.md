@@ -23,7 +23,7 @@ A write takes three one-way trips, so that was eight. [The floor](roofline.md) s
 5. After any miss, the gateway makes the ordinary write of the same attempt. That is the very write that was posted, so it recognises one that has landed.
 
 Nothing repairs a posted write, and the ledger has no new state. The gateway stores redirects, streams, failures and answers over 16 KiB itself, as before.
-It does not try with a build or a leader of v0.6.0, on PostgreSQL, for an `Atomic` route, or for a request that says that it is a retry.
+It does not try with a build or a leader of v0.6.0, on PostgreSQL, or for a request that says that it is a retry. `Atomic` routes [came later](booking-cost.md).
 
 **The prices.** A replay that does not announce itself costs one more write and a hop. A lost datagram costs 100 ms, where a ping took 20. So a gateway keeps a credit, and in the long run
 tries at most one request in 8 in vain, and lets at most one in 256 wait. A request that starts to wait in a process which then dies is `unknown`, though it ran nothing.

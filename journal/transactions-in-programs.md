@@ -7,6 +7,7 @@ home-made protocol, which is now `examples/settle`. This entry covers the progra
 
 **The gateway commits a keyed request, and the process commits any other.** The process could write the decision too, which would save a hop. But then a gateway
 that has lost its process must ask the store what happened. With one committer it knows: whatever it has not committed is aborted. This was not built both ways.
+It is [superseded](booking-cost.md): the process now usually sends the commit.
 
 **The claim carries the answer `aborted`.** Only the write that decides the transaction may replace the claim, so a claim that outlasts its transaction needs no
 further write. Two things follow, and each has a test.
