@@ -86,6 +86,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [transactions-in-programs](transactions-in-programs.md) | Who commits, the outcome `aborted`, and where a booking's CPU goes |
 | [tasks](tasks.md) | How tasks are stored and claimed |
 | [indexes](indexes.md) | Why indexes are declared by fields, and tolerate stale entries |
+| [booking-cost](booking-cost.md) | Where an atomic booking's CPU goes, and writes that travel together |
 | [continuous-backup](continuous-backup.md) | Shipping the log, and restoring to one instant |
 | [slot-moves](slot-moves.md) | Copying a slot while it serves, and a leader's memory |
 | [maintenance-pacing](maintenance-pacing.md) | Why moves were felt, a large shard's memory, and the soak |

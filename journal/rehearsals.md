@@ -10,6 +10,7 @@ The smallest clusters that answer are 20 machines of one core, and 36 of two cor
 3. Does anything that zones and continuous backup added grow with the fleet? The step between 36 machines and the full size is 156.
 4. Does the idle class help where the limit is a hypervisor's quota? The rig has none.
 5. Do batched wake-ups, or fewer Go processors on two cores, save CPU where each wake-up traps to a hypervisor?
+6. Do transactions whose commits are confirmed by followers survive a real loss of power? A kill keeps the page cache. Six machines and two shards can answer.
 
 ## What the runs showed
 
