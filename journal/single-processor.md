@@ -40,7 +40,7 @@ The rule itself ran on the rig, on a shared host, with a program of two modules 
 We then gave one request in 200 four parallel computations of about 4 ms. Their process tried a single processor four times in 38 s, for about a second or less each time. The other process and both nodes kept theirs.
 
 **A mistake on the way.** The guard first counted the whole of each gap between two reads, and the figures from the rig above are of that form. But a backlog of small requests is also served between two reads.
-On contended cores, Larkspur's two processes therefore kept one processor for only 30 and 52% of the time. With writes counted too, and only a gap's excess, they kept it for 95 and 100%.
+On contended cores, Larkspur's two processes therefore kept one processor for only 30 and 52% of the time. With writes counted too, and only a gap's excess, they kept it for 95 and 100%. The process with the parallel computations still gave it up.
 With the first form, twenty real machines spent 1,520 and 1,350 µs a request without stolen time, against 1,560 for v0.6.0 and 1,140 for the floor. The present form has not run on real machines.
 
 ## The prices
