@@ -135,6 +135,28 @@ func TestUpgradeComesBeforeABuildOfThisRelease(t *testing.T) {
 	must.Pass(t, r.deploy(r.binary("both")))
 }
 
+// The older node drops the parts of the program's description that it does not know. That is no fault of the program.
+func TestUpgradeIsAskedOfANodeThatJoinsWithTheOlderRelease(t *testing.T) {
+	r := newEarlierRig(t, previous)
+	r.restartOn(today(), slices.Concat(r.Managers, r.Shards[0], r.Machines)...)
+	r.awaitLog("every manager is upgraded", r.Managers...)
+	for _, machine := range r.Machines {
+		r.ok("await", machine.Name)
+	}
+	must.Pass(t, r.deploy(today()+"/old"))
+
+	late := r.Machines[1]
+	r.restartOn(previous.binaries(t), late)
+	r.install(today(), "placewell")
+	must.Eventually(t, "the status asks for the node's upgrade", func() bool {
+		return strings.Contains(r.ok("status"), "built with v0.7.0, and its node runs v0.6.0; upgrade the node")
+	})
+	r.restartOn(today(), late)
+	r.ok("await", late.Name)
+	r.awaitService()
+	r.count(1, 2)
+}
+
 // giveLead restarts the other members of a group in turn, until the chosen one leads.
 func (r *rig) giveLead(chosen *local.Member, group []*local.Member) {
 	must.Eventually(r.t, chosen.Name+" leads", func() bool {

@@ -76,6 +76,10 @@ func serveNode(ctx context.Context, program *decl.Program) error {
 		return fmt.Errorf("connecting to the node: %w", err)
 	}
 	defer endGroupIfOrphaned(node)
+	// An earlier node drops what it does not know of the program's description, such as that a route is atomic.
+	if node.Release() < program.Description.Release {
+		return fmt.Errorf("the program is built with %s, and its node runs %s; upgrade the node", program.Description.Release, node.Release())
+	}
 	m, orders, err := join(ctx, node, program, datagram.ListenBeside(peers))
 	if err != nil {
 		if ctx.Err() != nil {
