@@ -45,7 +45,7 @@ func openArchive(location string) (_ *archive.Archive, target kv.BackupTarget, e
 	if strings.Contains(location, "://") {
 		target = kv.BackupTarget{Location: location, AccessKey: os.Getenv(accessKeyEnv), SecretKey: os.Getenv(secretKeyEnv)}
 	} else if target.Location, err = filepath.Abs(location); err != nil || !isArchive(location) {
-		return nil, target, fmt.Errorf("%s is neither a directory nor a URL", location)
+		return nil, target, fmt.Errorf("%s is neither a directory that exists nor a URL", location)
 	}
 	opened, err := archive.Open(target)
 	if errors.Is(err, archive.ErrNoKeys) {

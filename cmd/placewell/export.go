@@ -134,7 +134,7 @@ func jsonLine(value any) (string, error) {
 }
 
 func noRecords(table string) error {
-	return fmt.Errorf("table %q has no records, or there is no such table", table)
+	return fmt.Errorf("table %q has no records, or there is no such table; to read a counter, use `placewell export --counter`", table)
 }
 
 // inspectRecord returns at least one form.

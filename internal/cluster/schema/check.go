@@ -16,6 +16,8 @@ var (
 	ErrBreaking = errors.New("breaking schema change")
 	// ErrRemoved marks a binary that would bring back the values of a removed field.
 	ErrRemoved = errors.New("a removed field would return")
+
+	errEarlierLibrary = errors.New("it has the library of v0.6.0, which cannot share a table that has other fields or an index")
 )
 
 // Consent is what the operator has said about a version's tables.
@@ -140,6 +142,9 @@ func (c *Catalog) checkOthers(t Table, consent Consent) error {
 		case r.Phase == Writing:
 			return fmt.Errorf("%w: the last requests of version %d may fail, and there is no rolling back, since %w; "+
 				"or pass --allow-breaking", ErrBreaking, r.Version, err)
+		case other.Hashed():
+			return fmt.Errorf("%w: the rollback window of version %d would end at once, since %w; "+
+				"wait until that window closes, or pass --allow-breaking", ErrBreaking, r.Version, errEarlierLibrary)
 		default:
 			return fmt.Errorf("%w: the rollback window of version %d would end at once, since %w; "+
 				"or wait until that window closes, or pass --allow-breaking", ErrBreaking, r.Version, err)
@@ -154,7 +159,7 @@ func (c *Catalog) checkKnows(t Table, written Form) error {
 	case c.reads(t, written):
 		return nil
 	case t.Hashed():
-		return errors.New("it has the library of v0.6.0, and reads only its own types; deploy them unchanged with this library first")
+		return fmt.Errorf("%w; first deploy the table unchanged with this library", errEarlierLibrary)
 	}
 	return fmt.Errorf("it cannot read %s; convert back to %s with the second function of state.From", written.Label, t.Forms[0].Label)
 }

@@ -50,3 +50,24 @@ func TestABuildOfTheEarlierReleaseIsRefusedOnceRecordsAreNumbered(t *testing.T) 
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAnIndexWaitsForTheWindowOfTheEarlierReleaseAndTheRefusalSaysSo(t *testing.T) {
+	var c schema.Catalog
+	rebuilt, indexed := twoWay(form(0, "A")), twoWay(form(0, "A"))
+	indexed[0].Indexes = []string{"A"}
+	refusal := func() string {
+		check(t, &c, indexed, schema.ErrBreaking)
+		return c.Check(indexed, schema.Consent{}).Error()
+	}
+
+	rollOut(t, &c, 1, build(1, rebuilt[0].Forms[0].ID))
+	if got := refusal(); !strings.Contains(got, "an index") || !strings.Contains(got, "first deploy") {
+		t.Errorf("while the earlier build serves, got %q", got)
+	}
+	rollOut(t, &c, 2, rebuilt)
+	if got := refusal(); !strings.Contains(got, "an index") || !strings.Contains(got, "wait until") || strings.Contains(got, "deploy") {
+		t.Errorf("in its rollback window, got %q", got)
+	}
+	c.CloseWindow(1)
+	check(t, &c, indexed, nil)
+}
