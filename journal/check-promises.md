@@ -50,5 +50,5 @@ PostgreSQL, damaged datagrams and large fleets were not run under these checkers
 - **One spare got two seats,** and the next deploy was an outage. That is [fixed](bugs/spare-gets-two-seats.md).
 - **Every retry was a `mismatch`,** since the checkers number attempts in a header that v0.6.0 let change. [The list is back](callers.md#the-lists), and the runs on bc59858 declare no header.
 - **While nodes are upgraded, a gateway of v0.6.0 gives `mismatch`** to a retry with no credential of a key that a later one stored. That was 290 of 84,321 attempts,
-  and none ran twice. [The manual](../docs/idempotency.md#keys-from-earlier-releases) says so, and the runs of `upgrade6` above send `Authorization`.
+  and none ran twice. [The manual](../docs/upgrading.md#keys-from-earlier-releases) says so, and the runs of `upgrade6` above send `Authorization`.
 - The manual's `deploy --again` lacked the program's name.

@@ -6,7 +6,7 @@ files and five known issues, and two more ways for one old write to erase an ack
 caused new bugs. No set of trials can find what an arbitrary function means, so the kind could not be closed by more of them.
 
 **The rule.** A record is one value in one schema. Within a schema, a version carries the fields that it does not declare. Between schemas, the program
-converts, and a write that does not round-trip is refused. [Shared data](../docs/data.md) is the contract. A prototype by a model, with no catalog, had no wrong
+converts, and a write that does not round-trip is refused. [The manual](../docs/schemas.md) is the contract. A prototype by a model, with no catalog, had no wrong
 read in 10,000 random histories, but lost a field that was added inside a list's element. The choices below were argued, and only the chosen ones were built.
 
 ## What names a schema

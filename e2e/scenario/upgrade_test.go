@@ -25,7 +25,7 @@ import (
 )
 
 // The servers and the first build are of the previous release. Each server is restarted
-// on this one, as docs/operations.md says. No fault is recorded, so nothing may fail,
+// on this one, as docs/upgrading.md says. No fault is recorded, so nothing may fail,
 // and nothing may alarm the operator.
 func TestUpgradeUnderLoad(t *testing.T) {
 	source := previous.source(t)
