@@ -30,3 +30,11 @@ a replica sees that an earlier file is shorter than the next one says. The prese
 The shard scenario then reports 11,060 violations of the records, 4,636 of at-most-once, and 118 outcomes that flipped.
 
 **Limits.** It is one host with one clock, and no real disk, so it says nothing of a drive that lies about a flush. Unsynced names and appends are always lost, never kept out of order. PostgreSQL is not covered.
+
+## Transactions on real machines
+
+Six machines and two shards ran the atomic Larkspur at peak, at 727000c3. All three store hosts lost their power, and 30 s later they and every machine did.
+No promise was broken in 207,815 requests, and all 41,484 records were read back. 4,534 requests were not done, the last of them 10 s after the second loss.
+The clients fell behind meanwhile, so the run says nothing of speed. We did not count how many commits a follower confirmed.
+
+The same faults struck [a build that answers before its sync](patches/sabotage/no-sync.patch) at the same time. The checker found 16,254 wrong records and 336 requests that ran twice.
