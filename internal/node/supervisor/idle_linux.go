@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"runtime"
@@ -9,6 +10,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -17,6 +19,7 @@ import (
 //
 // The programs that it starts inherit the class, and must leave it too, even if they have left its
 // group and lost their parent. So they also inherit a mark: a soft limit that Linux does not enforce.
+// One that has lost the mark, as su and runuser make it do, is known by its ancestors.
 const markLimit = unix.RLIMIT_LOCKS
 
 // A thread that is being created has its class before it is listed, so each change is made again after recheckAfter.
@@ -46,9 +49,21 @@ func (p *process) setIdle(idle bool) {
 	time.AfterFunc(recheckAfter, p.applyClass)
 }
 
+// A classMark has the node's process ID in its upper half, and names one of that node's processes in the lower.
+type classMark uint64
+
+func (m classMark) node() int { return int(m >> 32) }
+
+// valid reports false for a limit that no node has set.
+func (m classMark) valid() bool { return m.node() != 0 && m != unix.RLIM_INFINITY }
+
+func (p *process) classMark() classMark {
+	return classMark(os.Getpid())<<32 | classMark(uint32(p.incarnation))
+}
+
 // mark must be called before the process can start any program. One that cannot be marked keeps its class.
 func (p *process) mark() {
-	_ = unix.Prlimit(p.cmd.Process.Pid, markLimit, &unix.Rlimit{Cur: p.incarnation, Max: unix.RLIM_INFINITY}, nil)
+	_ = unix.Prlimit(p.cmd.Process.Pid, markLimit, &unix.Rlimit{Cur: uint64(p.classMark()), Max: unix.RLIM_INFINITY}, nil)
 }
 
 func (p *process) applyClass() {
@@ -59,25 +74,63 @@ func (p *process) applyClass() {
 		from, to = to, from
 	}
 	for _, pid := range numberedEntries("/proc") {
-		var limit unix.Rlimit
-		if unix.Prlimit(pid, markLimit, nil, &limit) != nil || limit.Cur != p.incarnation {
-			continue
-		}
-		for _, thread := range numberedEntries(fmt.Sprintf("/proc/%d/task", pid)) {
-			moveThread(thread, from, to)
+		if markOf(pid) == p.classMark() {
+			moveProcess(pid, from, to)
 		}
 	}
+}
+
+// releaseOrphans takes whatever a dead node has left in the idle class out of it.
+// A daemon outlives its node, and a version that serves may go on to use it.
+func releaseOrphans() {
+	for _, pid := range numberedEntries("/proc") {
+		if mark := markOf(pid); mark.valid() && errors.Is(unix.Kill(mark.node(), 0), unix.ESRCH) {
+			moveProcess(pid, unix.SCHED_IDLE, unix.SCHED_NORMAL)
+		}
+	}
+}
+
+// markOf returns a process's own mark. For one in the idle class that shows none, it returns that of its nearest
+// marked ancestor. That search is slower, since it reads /proc, where another user's limits need no privilege.
+func markOf(pid int) classMark {
+	var limit unix.Rlimit
+	_ = unix.Prlimit(pid, markLimit, nil, &limit) // The process may be another user's.
+	mark := classMark(limit.Cur)
+	if !hasClass(pid, unix.SCHED_IDLE) {
+		return mark
+	}
+	for !mark.valid() {
+		ancestor, err := procfs.NewProc(pid)
+		if err != nil {
+			return 0
+		}
+		// Both are zero if it has exited.
+		limits, _ := ancestor.Limits()
+		stat, _ := ancestor.Stat()
+		mark, pid = classMark(limits.FileLocks), stat.PPID
+	}
+	return mark
+}
+
+func moveProcess(pid, from, to int) {
+	for _, thread := range numberedEntries(fmt.Sprintf("/proc/%d/task", pid)) {
+		moveThread(thread, from, to)
+	}
+}
+
+func hasClass(thread, class int) bool {
+	found, _, errno := unix.RawSyscall(unix.SYS_SCHED_GETSCHEDULER, uintptr(thread), 0, 0)
+	return errno == 0 && int(found) == class
 }
 
 // moveThread changes the class of a thread, or of the caller's for 0, and reports whether it did.
 // It keeps the thread's niceness, and leaves alone one that is in neither class.
 func moveThread(thread, from, to int) bool {
-	class, _, errno := unix.RawSyscall(unix.SYS_SCHED_GETSCHEDULER, uintptr(thread), 0, 0)
-	if errno != 0 || int(class) != from {
+	if !hasClass(thread, from) {
 		return false
 	}
 	var priority int32
-	_, _, errno = unix.RawSyscall(unix.SYS_SCHED_SETSCHEDULER, uintptr(thread), uintptr(to), uintptr(unsafe.Pointer(&priority)))
+	_, _, errno := unix.RawSyscall(unix.SYS_SCHED_SETSCHEDULER, uintptr(thread), uintptr(to), uintptr(unsafe.Pointer(&priority)))
 	return errno == 0
 }
 

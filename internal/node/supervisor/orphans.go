@@ -47,6 +47,7 @@ func openLocks(dir string, limit time.Duration) (*Locks, error) {
 		l.Close()
 		return nil, fmt.Errorf("cannot keep track of the node's processes: %w", err)
 	}
+	releaseOrphans()
 	for began := time.Now(); l.held(limitedSuffix); time.Sleep(orphanPoll) {
 		if time.Since(began) > limit {
 			slog.Warn("starting although a program of the last node still runs", "waited", limit)

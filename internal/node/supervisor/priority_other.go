@@ -18,6 +18,8 @@ func (*process) mark() {}
 
 func (*process) setIdle(bool) {}
 
+func releaseOrphans() {}
+
 func canLeaveIdle() bool { return false }
 
 func setAlarm(int, time.Duration) (stop func()) { return nil }

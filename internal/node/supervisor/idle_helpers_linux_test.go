@@ -1,0 +1,78 @@
+package supervisor
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os/exec"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/testing/knownbug"
+)
+
+// unmarkedHelper resets the mark's limit, as su does, and prints its process ID.
+const unmarkedHelper = `prlimit --locks=unlimited sh -c 'echo $$; exec sleep 100 >/dev/null'`
+
+// startIdleHelper has a process in the idle class run a script, which must print the ID of a helper.
+func startIdleHelper(t *testing.T, script string) (p *process, helper int) {
+	p = &process{incarnation: rand.Uint64(), cmd: exec.Command("sh", "-c", "read go\n"+script+"\nread end")}
+	input, output := must.Get(p.cmd.StdinPipe()), must.Get(p.cmd.StdoutPipe())
+	must.Pass(t, p.cmd.Start())
+	p.mark()
+	p.setIdle(true)
+	must.Get(fmt.Fprintln(input))
+	must.Get(fmt.Fscan(output, &helper))
+	t.Cleanup(func() {
+		must.Pass(t, syscall.Kill(helper, syscall.SIGKILL))
+		must.Get(fmt.Fprintln(input))
+		must.Pass(t, p.cmd.Wait())
+	})
+	if !inClass(helper, unix.SCHED_IDLE) {
+		t.Fatal("the helper has not inherited the idle class")
+	}
+	return p, helper
+}
+
+func TestAHelperWhoseLimitsWereResetLeavesTheIdleClass(t *testing.T) {
+	needIdleClass(t)
+	t.Parallel()
+	p, helper := startIdleHelper(t, "(setsid "+unmarkedHelper+"; true) &")
+	p.setIdle(false)
+	if !inClass(helper, unix.SCHED_NORMAL) {
+		t.Error("the helper of a version that serves is still in the idle class")
+	}
+}
+
+func TestADaemonWhoseLimitsWereResetLeavesTheIdleClass(t *testing.T) {
+	needIdleClass(t)
+	t.Parallel()
+	p, daemon := startIdleHelper(t, "echo $(setsid "+unmarkedHelper+" &)")
+	p.setIdle(false)
+	var wrong error
+	if !inClass(daemon, unix.SCHED_NORMAL) {
+		wrong = errors.New("the daemon of a version that serves is still in the idle class")
+	}
+	knownbug.Expect(t, "helper-under-su-stays-idle", wrong)
+}
+
+func TestANewNodeReleasesWhatOnlyADeadOneLeftInTheIdleClass(t *testing.T) {
+	needIdleClass(t)
+	t.Parallel()
+	const script = "sleep 100 & echo $!"
+	const deadNode = math.MaxInt32 // Linux gives no process so high an ID.
+	_, ofLiving := startIdleHelper(t, script)
+	_, orphan := startIdleHelper(t, script)
+	must.Pass(t, unix.Prlimit(orphan, markLimit, &unix.Rlimit{Cur: deadNode << 32, Max: unix.RLIM_INFINITY}, nil))
+	must.Get(OpenLocks(t.TempDir())).Close()
+	if !inClass(orphan, unix.SCHED_NORMAL) {
+		t.Error("a dead node's program is still in the idle class")
+	}
+	if !inClass(ofLiving, unix.SCHED_IDLE) {
+		t.Error("a living node's program was taken out of the idle class")
+	}
+}
