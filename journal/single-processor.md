@@ -50,5 +50,7 @@ With the first form, twenty real machines spent 1,520 and 1,350 µs a request wi
   In a probe with 2,000 messages and 5 to 100 such calls of 10 ms a second, at most 0.4% of messages waited over 4 ms, against 0.2% on two processors.
 - A module that reads `GOMAXPROCS` in a request now often gets 1. It has all its processors while it opens.
 
+**It is now for two cores only.** The rule first held on any machine, and the last price [grew with the cores](bugs/parallel-work-gets-one-core.md). Every gain above was measured on two.
+
 **It does not replace [rounds](spare-processors.md).** We had hoped to delete them. With eight machines on five cores, the best rate was 6,887 requests/s with them and 6,174 without, at medians of 10.0 and 5.5 ms.
 That is one search each, and the second had a worse layout.

@@ -8,7 +8,7 @@
 // a machine. Callers that wait for each answer cannot be starved, since batching ends
 // when it leaves the CPU idle or the messages few.
 //
-// A process with many messages but little work also gives up its spare processors, without batching.
+// On two cores, a process with many messages but little work also gives up its spare processor, without batching.
 package batchpoll
 
 import (

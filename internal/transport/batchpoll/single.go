@@ -9,8 +9,11 @@ import (
 
 // Whenever a reader hands a message to another goroutine, Go wakes a spare processor, which finds nothing
 // to do. That costs more than a small call. So a process whose work is light, and comes in short pieces,
-// keeps a single processor. It takes the others back within a review of when either ceases to be true.
+// keeps a single processor. It takes the other back within a review of when either ceases to be true.
 const (
+	// Only a process with singleOf processors does so. Libraries divide a computation by GOMAXPROCS as it
+	// begins, so the price grows with the machine, while the gain stays at about a tenth of one core.
+	singleOf = 2
 	// It begins below a mean use of singleBelow cores. It ends above singleUpTo, or burstUse in any one review.
 	singleBelow, singleUpTo, burstUse = 0.55, 0.6, 0.85
 	useSmoothing                      = 0.1
@@ -39,7 +42,7 @@ func (s singleMode) next(r observation) singleMode {
 	s.used += useSmoothing * (r.used - s.used)
 	s.excess = max(s.excess+r.longWork-time.Duration(longShare*float64(reviewEvery)), 0)
 	switch {
-	case !s.on && r.allowed > 1 && s.age >= max(s.wait, shortestWait) && max(s.used, r.used) < singleBelow:
+	case !s.on && r.allowed == singleOf && s.age >= max(s.wait, shortestWait) && max(s.used, r.used) < singleBelow:
 		s.on, s.age = true, 0
 	case s.on && (s.used > singleUpTo || r.used > burstUse || s.excess > mostLongWork):
 		s.on, s.age, s.excess = false, 0, 0

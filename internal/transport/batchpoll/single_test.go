@@ -38,13 +38,25 @@ func TestOnlyLightWorkInShortPiecesKeepsASingleProcessor(t *testing.T) {
 	}
 }
 
+func TestAProcessWithOverTwoProcessorsKeepsThemAll(t *testing.T) {
+	for _, allowed := range []int{3, 64} {
+		var s singleMode
+		for range longestWait {
+			s = s.next(observation{allowed: allowed, used: 0.1})
+		}
+		if s.on {
+			t.Errorf("light work is left one of %d processors", allowed)
+		}
+	}
+}
+
 func TestRegularBurstsSeldomMeetASingleProcessor(t *testing.T) {
 	const reviews = 100_000
 	for _, period := range []int{3, 17, 31, 101, 397, 431} {
 		var s singleMode
 		met := 0
 		for i := range reviews {
-			seen := observation{allowed: 8, used: 0.2}
+			seen := observation{allowed: 2, used: 0.2}
 			if i%period == 0 {
 				seen.used = 1
 				if s.on {
