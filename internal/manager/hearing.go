@@ -14,8 +14,9 @@ const (
 	roundEvery, slowRound = 400 * time.Millisecond, 100 * time.Millisecond
 	// leastSlowRounds of the last eight must be slow, so that a pause of the leader's host is not enough.
 	leastSlowRounds = 4
-	// One machine in overdueParts must have missed a renewal.
-	overdueParts = 4
+	// One machine in overdueParts must have missed a renewal. Any one is enough once lastingSlowRounds
+	// of the last sixteen are slow, which is 4 s into a congestion and so before a lease has ended.
+	overdueParts, lastingSlowRounds = 4, 10
 	// deafResignEvery is resignEvery for a leader that hears badly. It is shorter, since leases are at stake.
 	deafResignEvery = time.Minute
 )
@@ -27,7 +28,7 @@ const (
 // and slow rounds alone do no harm. Both together point at the leader.
 type hearing struct {
 	// slow has a bit for each of the last rounds.
-	slow uint8
+	slow uint16
 }
 
 func (h *hearing) noteRound(took time.Duration) {
@@ -38,7 +39,8 @@ func (h *hearing) noteRound(took time.Duration) {
 }
 
 func (h *hearing) deaf(overdue, leased int) bool {
-	return bits.OnesCount8(h.slow) >= leastSlowRounds && overdue > 0 && overdue*overdueParts >= leased
+	lately, lasting := bits.OnesCount8(uint8(h.slow)) >= leastSlowRounds, bits.OnesCount16(h.slow) >= lastingSlowRounds
+	return lately && overdue > 0 && (lasting || overdue*overdueParts >= leased)
 }
 
 // watchHearing hands over the lead if this manager's link is about to cost the machines their leases.

@@ -1,11 +1,8 @@
 package manager
 
 import (
-	"errors"
 	"testing"
 	"time"
-
-	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 func TestOnlySlowRoundsAndSilentMachinesTogetherDeposeALeader(t *testing.T) {
@@ -37,12 +34,19 @@ func TestOnlySlowRoundsAndSilentMachinesTogetherDeposeALeader(t *testing.T) {
 
 func TestALeaderThatStarvesAFewMachinesGivesWay(t *testing.T) {
 	var h hearing
-	for range 100 {
+	for range 4 * time.Second / roundEvery {
 		h.noteRound(400 * time.Millisecond)
 	}
-	var wrong error
-	if !h.deaf(1, 6) {
-		wrong = errors.New("a congested leader stays while one machine of six loses its lease")
+	if !h.deaf(1, 6) || !h.deaf(1, 600) {
+		t.Error("a congested leader stays while one machine loses its lease")
 	}
-	knownbug.Expect(t, "congested-leader-keeps-lead", wrong)
+	if h.deaf(0, 6) {
+		t.Error("a leader gives way though it hears every machine")
+	}
+	for range 5 {
+		h.noteRound(time.Millisecond)
+	}
+	if h.deaf(1, 6) {
+		t.Error("a leader gives way after its link has cleared")
+	}
 }

@@ -8,13 +8,14 @@ reports, and TCP backed off for longer than a lease. A tunnel through a follower
 
 **Fix.** The leader times a round with its followers every 400 ms. It hands over when four of the last eight took 100 ms, and a quarter of the leased
 machines have been silent for three tenths of a lease. Neither sign is enough alone: machines die, and slow rounds cost nothing. `status` shows `leader_resigned`.
-The same faults then failed no request, in two runs.
+The same faults then failed no request, in two runs. A link that starved under a quarter of the machines still cost those their leases, so one silent machine
+is now enough once ten of the last sixteen rounds are slow. Only a unit test has tried that.
 
-**What remains.** A link that starves under a quarter of the machines, or that is congested before a new leader has heard from the fleet, is not acted on at once.
+**What remains.** A link that is congested before a new leader has heard from the fleet is not acted on at once.
 
-**Cost.** 2.5 more rounds of heartbeats a second. Managers that are 100 ms apart, or starved of CPU, change leader when a quarter of the machines go silent.
+**Cost.** 2.5 more rounds of heartbeats a second. Managers that are 100 ms apart, or starved of CPU, change leader when a machine goes silent, at most once a minute each.
 
 **Wrong guess.** Judging rounds against the term's quickest missed a link that was slow from the term's start.
 
 **Tests.** `TestALeaderWithACongestedLinkGivesWay` and `TestOnlySlowRoundsAndSilentMachinesTogetherDeposeALeader`.
-`TestALeaderThatStarvesAFewMachinesGivesWay` is expected to fail.
+`TestALeaderThatStarvesAFewMachinesGivesWay` covers the few machines.
