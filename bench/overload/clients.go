@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -98,6 +99,9 @@ func newStockClient(urls []string, w *workload.Workload) *stockClient {
 	c := &stockClient{urls: urls, keys: w.Traffic.Keys, origin: time.Now()}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.Proxy, transport.MaxIdleConns, transport.MaxIdleConnsPerHost = nil, 0, 10_000
+	transport.TLSClientConfig = &tls.Config{InsecureSkipVerify: true} // the rig signs its own certificate
+	transport.Protocols = new(http.Protocols)
+	transport.Protocols.SetHTTP1(true)
 	// A dial outlives the request that began it, but must not outlive the run.
 	var life context.Context
 	life, c.endDials = context.WithCancel(context.Background())

@@ -7,7 +7,7 @@
 //     cut passes (admission.go).
 //  3. It is matched to a route of that version (version.go). If the route is
 //     overloaded, it is unpinned, waits its turn, and goes back to step 2 (waiting.go).
-//     If the machine is behind with its own packets, it is refused (egress.go).
+//     If the machine is behind with its own packets, it is refused (handshakes.go).
 //  4. Its key is claimed in the ledger (keyed.go), and it is relayed to a process (serve.go).
 //     The two mostly go side by side, and the process then waits for the claim (overlap.go).
 //  5. Its answer is stored, the lease is read again, and the client is told (reply.go).
@@ -20,7 +20,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"net"
 	"net/http"
 	"runtime"
 	"sync"
@@ -55,8 +54,8 @@ type Config struct {
 	MaxRequests int
 	// Changed is called when Drained may have changed. It must not block.
 	Changed func()
-	// Throttle is called every few milliseconds while new connections should be kept out, and then once with Accept.
-	Throttle func(overload.Connections)
+	// Throttle is told whether most new connections should be kept out. It must not call the gateway.
+	Throttle func(bool)
 	Logger   *slog.Logger
 	// Notices is the node's, or nil.
 	Notices *notices.Board
@@ -77,7 +76,6 @@ type Router interface {
 type Gateway struct {
 	config    Config
 	before    func(clock.Time) bool // is Now() < t, mostly without a system call
-	stateOf   func(*net.TCPConn) (_ socketState, open bool)
 	readCores func() cores.Ticks
 	ledger    *ledger.Ledger
 
@@ -91,7 +89,6 @@ type Gateway struct {
 	isolated      atomic.Bool
 	evacuated     atomic.Bool
 	lastLog       atomic.Int64
-	egress        egress
 	origins       originGrants
 	unrouted      [len(outcomeNames)]atomic.Uint64
 
@@ -113,7 +110,9 @@ type Gateway struct {
 	held       time.Duration
 	closing    *time.Timer // runs when the older version is closed for good
 	gate       overload.Gate
-	unserved   *overload.Limiter // has the requests for which there is no version
+	// reviewing says that reviewGate runs, and paused that it holds every new request.
+	reviewing, paused bool
+	unserved          *overload.Limiter // has the requests for which there is no version
 }
 
 // defaultMaxRequests leaves connections for the quarter more that all routes together may have.
@@ -127,14 +126,14 @@ func New(config Config) *Gateway {
 		config.Changed = func() {}
 	}
 	if config.Throttle == nil {
-		config.Throttle = func(overload.Connections) {}
+		config.Throttle = func(bool) {}
 	}
 	before := func(t clock.Time) bool { return config.Now() < t }
 	if config.Now == nil {
 		config.Now, before = clock.Now, clock.Before
 	}
 	return &Gateway{
-		config: config, before: before, stateOf: stateOf, readCores: cores.Read, ledger: ledger.New(config.Store, config.Retention),
+		config: config, before: before, readCores: cores.Read, ledger: ledger.New(config.Store, config.Retention),
 		unserved: overload.Shut(),
 		versions: map[control.Version]*version{},
 		plain:    lifetime.SlowList{Delay: disconnectGrace}, keyed: lifetime.SlowList{Delay: slowKeyed},

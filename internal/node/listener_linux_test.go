@@ -3,12 +3,13 @@ package node
 import (
 	"errors"
 	"net"
-	"syscall"
+	"net/netip"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/gateway/overload"
 )
 
 // ignores reports whether a new connection to the port hears nothing. One that is made is accepted.
@@ -27,76 +28,67 @@ func TestALeavingPortIgnoresNewConnections(t *testing.T) {
 	port := must.Have(ListenForClients(t.Context(), "127.0.0.1:0"))(t)
 	defer port.Close()
 	port.leave()
-	port.throttle(overload.Accept)
+	port.throttle(true)
+	port.throttle(false)
 	if !ignores(t, port) {
 		t.Error("a new connection was answered")
 	}
 }
 
-func TestABusyPortIgnoresNewConnectionsUntilItCatchesUp(t *testing.T) {
+func TestABusyPortIgnoresMostNewConnectionsUntilItCatchesUp(t *testing.T) {
 	port := must.Have(ListenForClients(t.Context(), "127.0.0.1:0"))(t)
 	defer port.Close()
-	port.throttle(overload.Ignore)
-	if !ignores(t, port) {
-		t.Error("a new connection was answered")
-	}
-	port.throttle(overload.Accept)
-	if ignores(t, port) {
-		t.Error("it ignores connections after the machine has caught up")
-	}
-}
-
-func TestAPortRefusesARushAndThenListensAgain(t *testing.T) {
-	free := must.Have(net.Listen("tcp", "127.0.0.1:0"))(t)
-	address := free.Addr().String()
-	free.Close()
-	port := must.Have(ListenForClients(t.Context(), address))(t)
-	defer port.Close()
-	accepted := make(chan error, 1)
-	go func() {
-		conn, err := port.Accept()
-		if err == nil {
-			conn.Close()
-		}
-		accepted <- err
-	}()
-	dial := func() error {
-		conn, err := net.DialTimeout("tcp", address, time.Millisecond)
-		if err == nil {
-			conn.Close()
-		}
-		return err
-	}
-	must.Eventually(t, "a rush is refused", func() bool {
-		port.throttle(overload.Refuse)
-		for range rushCount {
-			if errors.Is(dial(), syscall.ECONNREFUSED) {
-				return true
+	port.throttle(true)
+	var made atomic.Int32
+	var dials sync.WaitGroup
+	for range 300 {
+		dials.Go(func() {
+			if conn, err := net.DialTimeout("tcp", port.Addr().String(), 900*time.Millisecond); err == nil {
+				made.Add(1)
+				conn.Close()
 			}
+		})
+	}
+	dials.Wait()
+	if n := made.Load(); n == 0 || n > 100 {
+		t.Errorf("%d connections of 300 were answered", n)
+	}
+	port.throttle(false)
+	for range 20 {
+		if ignores(t, port) {
+			t.Fatal("it ignores connections after the machine has caught up")
 		}
-		return false
-	})
-	port.throttle(overload.Accept)
-	must.Eventually(t, "it listens again", func() bool { return dial() == nil })
-	must.Pass(t, <-accepted)
+	}
 }
 
-func TestNobodyTakesAPortWhileItRefuses(t *testing.T) {
-	free := must.Have(net.Listen("tcp", "127.0.0.1:0"))(t)
-	address := free.Addr().String()
-	free.Close()
-	port := must.Have(ListenForClients(t.Context(), address))(t)
+func TestAPortTimesEachHandshake(t *testing.T) {
+	port := must.Have(ListenForClients(t.Context(), "127.0.0.1:0"))(t)
 	defer port.Close()
-	defer must.Have(net.Dial("tcp", address))(t).Close()
-	defer must.Have(port.Accept())(t).Close()
-
-	must.Pass(t, setPortState(port.Listener, overload.Refuse))
-	if other, err := net.Listen("tcp", address); err == nil {
-		other.Close()
-		t.Error("another listener took the port")
+	var noted []time.Duration
+	port.noteHandshake = func(late time.Duration) { noted = append(noted, late) }
+	if ignores(t, port) || len(noted) != 1 || noted[0] != 0 {
+		t.Errorf("a client's first handshake was noted as %v", noted)
 	}
-	must.Pass(t, setPortState(port.Listener, overload.Accept))
-	if ignores(t, port) {
-		t.Error("it does not listen again")
+}
+
+func TestAClientIsLateOnlyByItsOwnQuickestHandshake(t *testing.T) {
+	port := must.Have(ListenForClients(t.Context(), "127.0.0.1:0"))(t)
+	defer port.Close()
+	const ms = time.Millisecond
+	near, far, start := netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("2001:db8::1"), time.Now()
+	for i, step := range []struct {
+		client         netip.Addr
+		at, took, late time.Duration
+	}{
+		{near, 0, 3 * ms, 0},
+		{near, 0, ms, 0},
+		{near, 0, 31 * ms, 30 * ms},
+		{far, 0, 300 * ms, 0},
+		{far, time.Second, 302 * ms, 2 * ms},
+		{far, 2 * roundTripLife, 400 * ms, 0},
+	} {
+		if late := port.lateness(roundTrip{step.client, step.took, start.Add(step.at)}); late != step.late {
+			t.Errorf("handshake %d is %v late, want %v", i, late, step.late)
+		}
 	}
 }

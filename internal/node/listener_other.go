@@ -3,14 +3,14 @@
 package node
 
 import (
-	"errors"
 	"net"
-
-	"github.com/placewell/placewell/internal/gateway/overload"
+	"time"
 )
 
-func setPortState(net.Listener, overload.Connections) error { return errors.ErrUnsupported }
+func answerHandshakes(net.Listener, float64) error { return nil }
 
-func ignoredConnections(net.Listener) int { return 0 }
+func handshakeTime(net.Conn) (_ time.Duration, known bool) { return 0, false }
+
+func hungUp(net.Conn) bool { return false }
 
 func delayAcknowledgements(net.Listener) {}

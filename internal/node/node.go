@@ -31,6 +31,7 @@ import (
 	"github.com/placewell/placewell/internal/gateway"
 	"github.com/placewell/placewell/internal/gateway/express"
 	"github.com/placewell/placewell/internal/gateway/ledger"
+	"github.com/placewell/placewell/internal/gateway/overload"
 	"github.com/placewell/placewell/internal/manager/finder"
 	"github.com/placewell/placewell/internal/node/leasing"
 	"github.com/placewell/placewell/internal/node/logbook"
@@ -182,9 +183,18 @@ func (n *node) serve(ctx context.Context, members *rpc.Server) error {
 func (n *node) clientListener() net.Listener {
 	listener := rawsock.Listener{Listener: n.config.Clients}
 	if n.config.TLS == nil {
+		n.config.Clients.noteHandshake = n.gateway.NoteHandshake
 		return listener
 	}
-	return tls.NewListener(listener, n.config.TLS)
+	count := max(int(n.config.Machine.Cores), 1)
+	turns := &tlsTurns{count: count, free: count, tight: n.gateway.Tight}
+	n.config.Clients.noteHandshake = func(late time.Duration) {
+		if turns.crowded() {
+			late = overload.Hopeless
+		}
+		n.gateway.NoteHandshake(late)
+	}
+	return turns.listen(listener, n.config.TLS)
 }
 
 func (n *node) notify() {

@@ -6,21 +6,25 @@ import (
 	"github.com/placewell/placewell/internal/base/clock"
 )
 
-// ShortBacklog is how late its responses are when a machine is behind with its packets. Linux delays an acknowledgement by less.
-const ShortBacklog = 45 * time.Millisecond
+// Hopeless is the lateness of a handshake that is known to have joined a standing queue, which no stall explains.
+const Hopeless = time.Hour
 
 const (
 	// A gateway may have firstFlight requests in flight, and rampGain more for each that has ended.
 	firstFlight, rampGain = 128, 3
 
-	// A backlog that has lasted standingBacklog, or is that long, is not the wake of a short stall.
-	standingBacklog = 120 * time.Millisecond
-	// New connections are refused after longestIgnoring, which is before an ignored client sends its packet again.
-	longestIgnoring = 800 * time.Millisecond
-	// A surge is a rise in the open requests by leastSurge, and by as many as are usually served in surgeTime. A short stall leaves fewer.
-	leastSurge, surgeTime = 16, 150 * time.Millisecond
+	// A machine is behind once lateRun handshakes in a row have each been late by over lateHandshake, with little time between them.
+	lateRun, lateHandshake = 4, 5 * time.Millisecond
+	// It has caught up at the first prompt one, or when none has come for leastQuiet. While few are let in, that takes up to mostQuiet.
+	leastQuiet, mostQuiet = 20 * time.Millisecond, 500 * time.Millisecond
+	// A backlog that has lasted standingBacklog, though no request was started, is not the wake of a burst or a stall.
+	standingBacklog = 40 * time.Millisecond
+	// After a time without requests, a machine has twice as long to catch up, up to longestWake. It or its clients may have stalled.
+	longestWake = 300 * time.Millisecond
+	// An ignored handshake comes again after a second, so connections are throttled for echoTime after a backlog.
+	echoTime = 1500 * time.Millisecond
 	// A tight gateway aims for tightQueue, and gives out tightShareTime by demand. That keeps each
-	// packet's wait below ShortBacklog, beyond which every exchange costs an acknowledgement more.
+	// packet's wait below 40 ms, beyond which every exchange costs an acknowledgement more.
 	tightQueue, tightShareTime = 20 * time.Millisecond, 3 * time.Millisecond
 
 	// A gateway stays in a hurry for at most hurryTime after a refusal, and only while it refuses one request in hurryShare.
@@ -42,19 +46,21 @@ const (
 // hundred milliseconds. The invariant is therefore that a gateway which cannot afford connections gives its clients no reason to
 // open any. It is then in a hurry: it keeps its queues short, and refuses at once what cannot start.
 //
+// The sign is that handshakes come late. A client's kernel answers one at once, so its time is that of the machine's queue of packets,
+// and there are handshakes to time exactly when clients are opening connections.
+//
 // A refusal pays only if its client then stays away, and only a wait slows one that comes straight back. So a gateway in a hurry
 // holds a few of the requests that it refuses. If their clients stay, and refusals have crowded out the work, it makes requests wait again.
 type Gate struct {
 	inFlight, waiting, ended int
 	served, refused          meter
-	// usualOpen is the mean of inFlight plus waiting over about a second, as of readAt. It stands still in a hurry.
-	usualOpen float64
-	readAt    clock.Time
 
-	behind     bool
-	caughtUpAt clock.Time // when it was last not behind, or not in a hurry
-	// standing is how much longer the machine has lately been behind than not, as of busy on the clock of Backlog.Busy.
-	standing, busy time.Duration
+	lateInARow               int
+	behindUntil, echoesUntil clock.Time
+	heardAt, wakeUntil       clock.Time
+	// standing is how much longer the machine has lately been behind than not, as of reviewedAt.
+	standing   time.Duration
+	reviewedAt clock.Time
 	// tight says that the machine has been behind in this overload, and that its cores have been saturated since.
 	// A limit that is too low leaves them idle, and so ends itself.
 	tight bool
@@ -66,62 +72,84 @@ type Gate struct {
 	stayed                                 int           // tested clients, in this hurry
 }
 
-// Connections is what a gateway's port should do with new connections.
-type Connections uint8
-
-// An ignored client uses the connections that it has, but repeats its packet for as long as its dial lasts. A refusal ends that, but an eager client then dials again at once.
-const (
-	Accept Connections = iota
-	Ignore
-	Refuse
-)
-
-// Backlog is a reading of the machine's queue of packets.
-type Backlog struct {
-	// Late is by how much its responses are late.
-	Late time.Duration
-	// Busy is a clock that stops while no requests arrive, so that a stall does not count as a standing queue.
-	Busy time.Duration
-	// Saturated says that its cores are busy enough to be the cause. It may be left false without lateness, unless the gate is Tight.
-	Saturated bool
+// NoteHandshake is told how much longer than usual a new connection took to open.
+func (g *Gate) NoteHandshake(now clock.Time, late time.Duration) {
+	g.hear(now)
+	if late == Hopeless {
+		g.lateInARow, g.behindUntil = lateRun, now.Add(2*standingBacklog)
+		return
+	}
+	if late <= lateHandshake || now < g.wakeUntil {
+		g.lateInARow = 0
+		return
+	}
+	if now >= g.behindUntil {
+		g.lateInARow = 0
+	}
+	quiet := leastQuiet
+	if g.tight {
+		quiet = min(max(2*late, leastQuiet), mostQuiet)
+	}
+	g.lateInARow++
+	g.behindUntil = now.Add(quiet)
 }
 
-// NoteBacklog takes a reading, and says what to do with new connections.
-func (g *Gate) NoteBacklog(now clock.Time, b Backlog) Connections {
-	surge := g.surging(now)
-	g.behind = b.Saturated && b.Late > ShortBacklog
-	elapsed := b.Busy - g.busy
-	if !g.behind {
-		g.caughtUpAt, elapsed = now, -elapsed
+// hear is told of every request and handshake.
+func (g *Gate) hear(now clock.Time) {
+	if gap := now.Sub(g.heardAt); gap > leastQuiet && g.standing == 0 && !g.Hurried(now) {
+		g.wakeUntil = max(g.wakeUntil, now.Add(min(2*gap, longestWake)))
 	}
-	g.standing, g.busy = min(max(g.standing+elapsed, 0), standingBacklog), b.Busy
-	patient := now < g.patientUntil
+	g.heardAt = now
+}
+
+func (g *Gate) behind(now clock.Time) bool { return g.lateInARow >= lateRun && now < g.behindUntil }
+
+// Watchful reports whether the gate needs a Review every few milliseconds.
+func (g *Gate) Watchful(now clock.Time) bool {
+	return g.behind(now) || g.standing > 0 || g.tight || now < g.patientUntil
+}
+
+// Verdict is what a gateway should do until the next Review.
+type Verdict struct {
+	// Pause says to hold new requests, so that the CPU goes to the packets.
+	Pause bool
+	// Throttle says to ignore most new connections. Their clients then use those that they have.
+	Throttle bool
+}
+
+// Review is told whether the machine's cores are busy enough to be the cause of late handshakes.
+func (g *Gate) Review(now clock.Time, saturated bool) Verdict {
+	behind, patient := g.behind(now), now < g.patientUntil
+	stands := g.stands(now, behind)
 	switch {
-	case patient && (g.behind || g.waiting > 0):
+	case patient && (behind || g.waiting > 0):
 		g.patientUntil = now.Add(hurryTime)
-	case !patient && g.behind && !g.Hurried(now) && (surge || max(g.standing, b.Late) >= standingBacklog):
+	case !patient && stands && saturated:
 		g.hurry(now)
 	}
-	g.tight = (g.Hurried(now) || patient) && (g.behind || g.tight && b.Saturated)
-	switch {
-	case g.Hurried(now) && now.Sub(g.caughtUpAt) >= longestIgnoring:
-		return Refuse
-	case g.tight && g.behind:
-		return Ignore
-	case patient && float64(g.waiting) > firstFlight+g.served.recent():
-		return Ignore // Each waiter costs packets, so there is no use in connections for more than can soon be served.
+	overloaded := g.Hurried(now) || patient
+	g.tight = overloaded && saturated && (behind || g.tight)
+	if behind {
+		g.echoesUntil = now.Add(echoTime)
 	}
-	return Accept
+	// Each waiter costs packets, so there is no use in connections for more than can soon be served.
+	crowded := patient && float64(g.waiting) > firstFlight+g.served.recent()
+	return Verdict{Pause: behind && !stands && !overloaded, Throttle: g.tight && now < g.echoesUntil || crowded}
 }
 
-// surging reports whether the open requests are far above their usual number, and brings that up to date.
-func (g *Gate) surging(now clock.Time) bool {
-	excess := float64(g.inFlight+g.waiting) - g.usualOpen
-	if !g.Hurried(now) {
-		g.usualOpen += excess * min(now.Sub(g.readAt), adjustInterval).Seconds()
+// stands brings standing up to date, and reports whether the machine's backlog is more than a passing one.
+func (g *Gate) stands(now clock.Time, behind bool) bool {
+	elapsed := min(now.Sub(g.reviewedAt), leastQuiet) // A longer gap is a stall.
+	g.reviewedAt = now
+	switch {
+	case !behind:
+		g.standing = max(g.standing-elapsed, 0)
+	case g.standing == 0:
+		g.standing = time.Nanosecond
+	default:
+		g.standing = min(g.standing+elapsed, standingBacklog)
 	}
-	g.readAt = now
-	return excess > leastSurge+g.served.rate*surgeTime.Seconds()
+	return behind && g.standing == standingBacklog
 }
 
 // Hurried reports whether the gateway makes no request wait.
@@ -132,7 +160,7 @@ func (g *Gate) Tight() bool { return g.tight }
 
 func (g *Gate) hurry(now clock.Time) {
 	if !g.Hurried(now) {
-		g.stayed, g.caughtUpAt = 0, now
+		g.stayed = 0
 	}
 	g.hurriedUntil = now.Add(hurryTime)
 }

@@ -16,10 +16,18 @@ type door struct {
 	tested []*Ticket
 }
 
-// run lets requests come for d while responses are that late. Their clients leave after patience.
+// review follows a few handshakes.
+func (d *door) review(late time.Duration, saturated bool) Verdict {
+	for range lateRun {
+		d.gate.NoteHandshake(d.now, late)
+	}
+	return d.gate.Review(d.now, saturated)
+}
+
+// run lets requests come for d while handshakes are that late. Their clients leave after patience.
 func (d *door) run(span, late, patience time.Duration) (started, refused, throttled int) {
 	for end := d.now.Add(span); d.now < end; d.now = d.now.Add(10 * time.Millisecond) {
-		if d.gate.NoteBacklog(d.now, Backlog{Late: late, Busy: d.now.Sub(origin), Saturated: true}) != Accept {
+		if d.review(late, late > 0).Throttle {
 			throttled++
 		}
 		t := new(Ticket)
@@ -50,6 +58,7 @@ func (d *door) run(span, late, patience time.Duration) (started, refused, thrott
 func TestAStandingBacklogOfPacketsRefusesAtOnceUntilItClears(t *testing.T) {
 	d := door{now: origin}
 	d.run(time.Second, 0, time.Second)
+	d.now = d.now.Add(60 * time.Millisecond)
 	if _, refused, _ := d.run(100*time.Millisecond, 90*time.Millisecond, time.Second); refused > 0 {
 		t.Errorf("the wake of a stall had %d refused", refused)
 	}
@@ -64,6 +73,9 @@ func TestAStandingBacklogOfPacketsRefusesAtOnceUntilItClears(t *testing.T) {
 
 func TestClientsThatWillWaitAreNotHurried(t *testing.T) {
 	d := door{now: origin}
+	for ; d.now.Sub(origin) < longestWake; d.now = d.now.Add(10 * time.Millisecond) {
+		d.review(0, false)
+	}
 	d.run(2*time.Second, 90*time.Millisecond, 4*time.Second)
 	if _, refused, throttled := d.run(time.Minute, 90*time.Millisecond, 4*time.Second); refused > 0 || throttled != 6000 {
 		t.Errorf("%d were refused, and connections were throttled at %d readings of 6,000", refused, throttled)
@@ -86,6 +98,7 @@ func TestPatienceIsForgottenWithItsOverload(t *testing.T) {
 // They would wait, but a refusal sends them away, and costs less than their connection.
 func TestRefusingAtOnceGoesOnWhileItLeavesRoomForWork(t *testing.T) {
 	d := door{now: origin}
+	d.run(time.Second, 0, time.Second)
 	d.run(200*time.Millisecond, 200*time.Millisecond, time.Minute)
 	for i := range 100 {
 		d.run(30*time.Millisecond, 0, time.Minute)
@@ -95,40 +108,56 @@ func TestRefusingAtOnceGoesOnWhileItLeavesRoomForWork(t *testing.T) {
 	}
 }
 
-// A client that waits for answers but not between attempts would dial again at once.
-func TestOnlyImpatientClientsHaveTheirConnectionsRefused(t *testing.T) {
-	for patience, want := range map[time.Duration]Connections{time.Second: Refuse, 4 * time.Second: Ignore} {
-		d := door{now: origin}
-		backlog := Backlog{Late: 200 * time.Millisecond, Saturated: true}
-		d.run(500*time.Millisecond, backlog.Late, patience)
-		early := d.gate.NoteBacklog(d.now, backlog)
-		d.run(5*time.Second, backlog.Late, patience)
-		if late := d.gate.NoteBacklog(d.now, backlog); early != Ignore || late != want {
-			t.Errorf("with a patience of %v, connections got %d and then %d", patience, early, late)
+func TestOnlyALastingRunOfLateHandshakesOnBusyCoresIsAnOverload(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		late                       []time.Duration // in turn, one a millisecond
+		span                       time.Duration
+		saturated, paused, hurried bool
+	}{
+		"a storm":                   {[]time.Duration{10 * ms}, 50 * ms, true, true, true},
+		"the wake of a long stall":  {[]time.Duration{900 * ms}, 20 * ms, true, true, false},
+		"a crowd of TLS handshakes": {[]time.Duration{Hopeless}, ms, true, true, true},
+		"a machine that keeps up":   {[]time.Duration{4 * ms}, time.Second, true, false, false},
+		"an uneven network":         {[]time.Duration{80 * ms, 30 * ms, 200 * ms, 0}, time.Second, true, false, false},
+		"a machine with idle time":  {[]time.Duration{60 * ms}, time.Second, false, true, false},
+	} {
+		var gate Gate
+		var pause time.Duration
+		var throttled, hurried bool
+		for i := range 3000 {
+			now := origin.Add(time.Duration(i) * ms)
+			if since := now.Sub(origin) - time.Second; since < 0 {
+				gate.NoteHandshake(now, 0)
+			} else if since < c.span {
+				gate.NoteHandshake(now, c.late[i%len(c.late)])
+			}
+			verdict := gate.Review(now, c.saturated)
+			throttled, hurried = throttled || verdict.Throttle, hurried || gate.Hurried(now)
+			if verdict.Pause {
+				pause += ms
+			}
+		}
+		if throttled != c.hurried || hurried != c.hurried || (pause > 0) != c.paused || pause > standingBacklog {
+			t.Errorf("with %s, throttling is %t, hurry is %t, and the pause was %v", name, throttled, hurried, pause)
+		}
+		if gate.Watchful(origin.Add(3 * time.Second)) {
+			t.Errorf("a second after %s, the gate is still watchful", name)
 		}
 	}
 }
 
-func TestASurgeIsMetAtTheFirstLateness(t *testing.T) {
-	for name, c := range map[string]struct {
-		requests int
-		backlog  Backlog
-		hurried  bool
-	}{
-		"a surge":                  {60, Backlog{Late: 50 * time.Millisecond, Saturated: true}, true},
-		"delayed acknowledgements": {60, Backlog{Late: 40 * time.Millisecond, Saturated: true}, false},
-		"the wake of a stall":      {10, Backlog{Late: 60 * time.Millisecond, Saturated: true}, false},
-		"a machine that keeps up":  {60, Backlog{Saturated: true}, false},
-		"a machine with idle time": {60, Backlog{Late: 60 * time.Millisecond}, false},
-	} {
+// Clients that keep no connections open would otherwise be kept from a machine that has nothing to do.
+func TestThrottlingOutlastsTheIgnoredHandshakesReturnUnlessTheCoresGoIdle(t *testing.T) {
+	for _, saturated := range []bool{false, true} {
 		d := door{now: origin}
-		d.run(10*time.Second, 0, time.Second)
-		for range c.requests {
-			d.limiter.Enter(d.now, new(Ticket), URL{}, &d.gate)
-		}
-		c.backlog.Busy = d.now.Sub(origin)
-		if throttled := d.gate.NoteBacklog(d.now, c.backlog) != Accept; throttled != c.hurried || d.gate.Hurried(d.now) != c.hurried {
-			t.Errorf("after %s, throttling is %t and hurry is %t", name, throttled, d.gate.Hurried(d.now))
+		d.run(time.Second, 0, time.Second)
+		d.run(200*time.Millisecond, 90*time.Millisecond, time.Second)
+		for end := d.now.Add(1200 * time.Millisecond); d.now < end; d.now = d.now.Add(10 * time.Millisecond) {
+			d.gate.arrive(d.now, true)
+			if throttled := d.review(0, saturated).Throttle; throttled != saturated {
+				t.Fatalf("with saturated set to %t, throttling is %t after %v", saturated, throttled, d.now.Sub(origin))
+			}
 		}
 	}
 }

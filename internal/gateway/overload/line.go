@@ -49,13 +49,14 @@ type line struct {
 
 func (l *line) enter(now clock.Time, t *Ticket, gate *Gate) bool {
 	l.gate = gate
+	gate.hear(now)
 	l.window.demand.add(now)
 	if l.window.until == 0 && gate.aheadOfRamp() {
 		l.window.since, l.window.until, l.window.wanted = now, now.Add(limitHoldTime), max(l.inFlight(now), noiseCount)
 	}
 	l.advance(now, false)
 	hurried := gate.Hurried(now)
-	if hurried && gate.behind || l.waiting.len() > 0 || !l.open(now) {
+	if hurried && gate.behind(now) || l.waiting.len() > 0 || !l.open(now) {
 		return false
 	}
 	l.admit(now, t)

@@ -1,0 +1,60 @@
+package gateway
+
+import "time"
+
+const (
+	// reviewEvery is how often the gate is reviewed while it is watchful.
+	reviewEvery = 5 * time.Millisecond
+	// The cores are saturated if they have been idle for under mostIdle of about the last meanOf readings, each of at least coresSpan.
+	mostIdle, meanOf, coresSpan = 0.2, 8, 30 * time.Millisecond
+)
+
+// NoteHandshake is told how much longer than usual a new connection took to open.
+func (g *Gateway) NoteHandshake(late time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := g.config.Now()
+	g.gate.NoteHandshake(now, late)
+	if !g.reviewing && g.gate.Watchful(now) {
+		g.reviewing = true
+		go g.reviewGate()
+	}
+}
+
+// Tight reports whether the gateway is turning requests away because its own machine is short of CPU.
+func (g *Gateway) Tight() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.gate.Tight()
+}
+
+// reviewGate carries out the gate's verdicts for as long as it is watchful. Otherwise the gate costs a gateway nothing.
+func (g *Gateway) reviewGate() {
+	ticks, readAt := g.readCores(), time.Now()
+	idle, readings := 1.0, 0.0
+	for g.obeyGate(idle < mostIdle) {
+		time.Sleep(reviewEvery)
+		if time.Since(readAt) < coresSpan {
+			continue
+		}
+		if next := g.readCores(); next.All != ticks.All {
+			readings++
+			idle += (next.IdleSince(ticks) - idle) / min(readings, meanOf)
+			ticks, readAt = next, time.Now()
+		}
+	}
+}
+
+func (g *Gateway) obeyGate(saturated bool) (watchful bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := g.config.Now()
+	verdict := g.gate.Review(now, saturated)
+	if g.paused && !verdict.Pause {
+		g.news.Ring()
+	}
+	g.paused, g.reviewing = verdict.Pause, g.gate.Watchful(now)
+	// A proxy would take a gateway that turns its connections away for dead, and add its load to the others'.
+	g.config.Throttle(verdict.Throttle && len(g.config.Proxies) == 0)
+	return g.reviewing
+}

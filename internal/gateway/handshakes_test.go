@@ -1,0 +1,137 @@
+package gateway
+
+import (
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/cores"
+	"github.com/placewell/placewell/internal/cluster/lease"
+)
+
+// setIdle makes the cores idle for that many ticks in 10.
+func (r *rig) setIdle(idle uint64) {
+	var ticks cores.Ticks
+	r.readCores = func() cores.Ticks {
+		ticks.Idle, ticks.All = ticks.Idle+idle, ticks.All+10
+		return ticks
+	}
+}
+
+// shakeHands opens a connection every millisecond for span.
+func (r *rig) shakeHands(span, late time.Duration) {
+	for range span / time.Millisecond {
+		r.NoteHandshake(late)
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// In a storm's first moments the clients may send nothing but handshakes, so no request is needed to notice it.
+func TestLateHandshakesRefuseRequestsAndThrottleConnections(t *testing.T) {
+	for name, c := range map[string]struct {
+		late               time.Duration
+		idle               uint64
+		proxies            Proxies
+		refused, throttled bool
+	}{
+		"a machine that is behind":     {30 * time.Millisecond, 0, nil, true, true},
+		"the same behind a proxy":      {30 * time.Millisecond, 0, make(Proxies, 1), true, false},
+		"a network that has slowed":    {300 * time.Millisecond, 4, nil, false, false},
+		"a busy machine that keeps up": {time.Millisecond, 0, nil, false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := newRig(t, echo)
+				var throttled atomic.Bool
+				r.config.Throttle, r.config.Proxies = throttled.Store, c.proxies
+				r.setIdle(c.idle)
+				r.shakeHands(time.Second, 0)
+				r.shakeHands(60*time.Millisecond, c.late)
+				r.start("/only") // The first refusal is held, to test its client's patience.
+				synctest.Wait()
+				began := time.Now()
+				if c.refused {
+					r.expect(r.post("/only", ""), http.StatusServiceUnavailable, "refused", SaturatedHeader, "true")
+				} else {
+					r.expect(r.post("/only", ""), http.StatusOK, "done")
+				}
+				if throttled.Load() != c.throttled || time.Since(began) > reviewEvery {
+					t.Errorf("throttling is %t, and a request took %v", throttled.Load(), time.Since(began))
+				}
+				time.Sleep(3 * time.Second)
+				if throttled.Load() {
+					t.Error("connections are still throttled")
+				}
+				r.expect(r.post("/only", ""), http.StatusOK, "done")
+			})
+		})
+	}
+}
+
+// Their packets would otherwise keep the node from ever hearing of a lease.
+func TestAGatewayWithoutALeaseSlowsClientsThatSaturateIt(t *testing.T) {
+	for _, saturated := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t, napping)
+			r.SetRights(lease.Rights{})
+			r.setIdle(0)
+			var lateAttempts atomic.Int32
+			var clients sync.WaitGroup
+			if saturated {
+				clients.Go(func() { r.shakeHands(time.Second, 30*time.Millisecond) })
+			}
+			for range 10 {
+				clients.Go(func() {
+					for began := time.Now(); time.Since(began) < 10*time.Second; time.Sleep(20 * time.Millisecond) {
+						r.expect(r.post("/only", ""), http.StatusServiceUnavailable, "refused")
+						if time.Since(began) > 5*time.Second {
+							lateAttempts.Add(1)
+						}
+					}
+				})
+			}
+			clients.Wait()
+			if slowed := lateAttempts.Load() <= 30; slowed != saturated {
+				t.Errorf("with saturated set to %t, 10 clients made %d attempts in 5 s", saturated, lateAttempts.Load())
+			}
+			time.Sleep(time.Minute)
+		})
+	}
+}
+
+func TestABurstIsNoOverload(t *testing.T) {
+	t.Run("over a slow network, at an idle machine", func(t *testing.T) { serveABurst(t, time.Second, 200*time.Millisecond, 9) })
+	t.Run("at a busy machine that keeps up", func(t *testing.T) { serveABurst(t, time.Second, 3*time.Millisecond, 0) })
+	t.Run("after a stall of a busy machine", func(t *testing.T) { serveABurst(t, 20*time.Millisecond, 60*time.Millisecond, 0) })
+}
+
+// serveABurst wants every request served promptly, and every connection accepted. Handshakes are that late for span.
+func serveABurst(t *testing.T, span, late time.Duration, idle uint64) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, func(http.ResponseWriter, *http.Request) { time.Sleep(100 * time.Millisecond) })
+		r.config.Throttle = func(throttled bool) {
+			if throttled {
+				t.Error("new connections were kept out")
+			}
+		}
+		r.setIdle(idle)
+		r.shakeHands(time.Second, 0)
+		var clients sync.WaitGroup
+		clients.Go(func() { r.shakeHands(span, late) })
+		for range 80 {
+			clients.Go(func() {
+				began := time.Now()
+				r.expect(r.post("/only", ""), http.StatusOK, "done")
+				if took := time.Since(began); took > 150*time.Millisecond {
+					t.Errorf("a request took %v", took)
+				}
+			})
+			time.Sleep(2 * time.Millisecond)
+		}
+		clients.Wait()
+		time.Sleep(time.Second)
+	})
+}
