@@ -1,6 +1,7 @@
 # Overload: give clients no reason to connect
 
 This continues [overload-feeding](overload-feeding.md). All runs were on a shared host, with a load average of 20 to 300.
+**Its signal and its rules for the port are superseded** by [overload-handshakes](overload-handshakes.md).
 
 **Problem.** At three times the best rate, stock HTTP/1.1 clients that give up after 1 s got 7% of the goodput that the CPU allows. The fleet did not recover, and leases lapsed.
 

@@ -12,4 +12,4 @@ Deleting the first alone still left about 45 refusals in 750 while other process
 
 **Cost.** A real storm is met 25 to 50 ms later. [The check](../check-overload.md) has the rig's figures.
 
-**Tests.** `TestDelayedAcknowledgementsMakeNoBurstAnOverload`. `TestASurgeIsMetAtTheFirstLateness` wanted a hurry at 25 ms, and now wants one at 50 ms and none at 40.
+**Tests.** [Handshakes have since replaced acknowledgements](../overload-handshakes.md) as the signal. `TestABurstIsNoOverload` carries the scenario.

@@ -5,3 +5,5 @@
   After a pause between the error and that look, it was taken for a broken listener.
 - **Fix:** It is also passed over if a refusal has ended since `Accept` began.
 - **Test:** `TestAPortOutlivesARefusalThatItHearsOfLate`.
+
+**Superseded.** The port [no longer refuses connections](../overload-handshakes.md), so that code and its test are gone.

@@ -4,3 +4,5 @@ A port refuses by not listening, and Linux lets two sockets share a port that ne
 that option while it refuses.
 
 Test: `TestNobodyTakesAPortWhileItRefuses`.
+
+**Superseded.** The port [no longer refuses connections](../overload-handshakes.md), so that code and its test are gone.
