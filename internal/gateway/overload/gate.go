@@ -15,8 +15,8 @@ const (
 
 	// A machine is behind once lateRun handshakes in a row have each been late by over lateHandshake, with little time between them.
 	lateRun, lateHandshake = 4, 5 * time.Millisecond
-	// It has caught up at the first prompt one, or when none has come for leastQuiet. While few are let in, that takes up to mostQuiet.
-	leastQuiet, mostQuiet = 20 * time.Millisecond, 500 * time.Millisecond
+	// It has caught up at the first prompt one, or when none has come for leastQuiet. That grows to mostQuiet in an overload, or after a longRun.
+	leastQuiet, mostQuiet, longRun = 20 * time.Millisecond, 500 * time.Millisecond, 24
 	// A backlog that has lasted standingBacklog, though no request was started, is not the wake of a burst or a stall.
 	standingBacklog = 40 * time.Millisecond
 	// After a time without requests, a machine has twice as long to catch up, up to longestWake. It or its clients may have stalled.
@@ -58,6 +58,7 @@ type Gate struct {
 	lateInARow               int
 	behindUntil, echoesUntil clock.Time
 	heardAt, wakeUntil       clock.Time
+	excused                  time.Duration // the lateness that the last silence explains, until wakeUntil
 	// standing is how much longer the machine has lately been behind than not, as of reviewedAt.
 	standing   time.Duration
 	reviewedAt clock.Time
@@ -79,7 +80,7 @@ func (g *Gate) NoteHandshake(now clock.Time, late time.Duration) {
 		g.lateInARow, g.behindUntil = lateRun, now.Add(2*standingBacklog)
 		return
 	}
-	if late <= lateHandshake || now < g.wakeUntil {
+	if late <= lateHandshake || now < g.wakeUntil && late < g.excused {
 		g.lateInARow = 0
 		return
 	}
@@ -87,17 +88,22 @@ func (g *Gate) NoteHandshake(now clock.Time, late time.Duration) {
 		g.lateInARow = 0
 	}
 	quiet := leastQuiet
-	if g.tight {
-		quiet = min(max(2*late, leastQuiet), mostQuiet)
+	switch {
+	case g.tight: // Few are let in.
+		quiet = 2 * late
+	case g.lateInARow >= longRun: // A long queue delivers them in batches.
+		quiet = late / 2
 	}
 	g.lateInARow++
-	g.behindUntil = now.Add(quiet)
+	g.behindUntil = now.Add(min(max(quiet, leastQuiet), mostQuiet))
 }
 
 // hear is told of every request and handshake.
 func (g *Gate) hear(now clock.Time) {
 	if gap := now.Sub(g.heardAt); gap > leastQuiet && g.standing == 0 && !g.Hurried(now) {
-		g.wakeUntil = max(g.wakeUntil, now.Add(min(2*gap, longestWake)))
+		if until := now.Add(min(2*gap, longestWake)); until > g.wakeUntil {
+			g.wakeUntil, g.excused = until, 2*gap
+		}
 	}
 	g.heardAt = now
 }

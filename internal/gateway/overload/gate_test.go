@@ -147,6 +147,26 @@ func TestOnlyALastingRunOfLateHandshakesOnBusyCoresIsAnOverload(t *testing.T) {
 	}
 }
 
+// Clients with many spare connections fill the machine's queue before they first dial.
+func TestGapsBetweenBatchesOfVeryLateHandshakesAreNoStalls(t *testing.T) {
+	var gate Gate
+	now := origin
+	for ; now.Sub(origin) < time.Second; now = now.Add(10 * time.Millisecond) {
+		gate.NoteHandshake(now, 0)
+	}
+	now = now.Add(100 * time.Millisecond)
+	for range 50 {
+		gate.NoteHandshake(now, 300*time.Millisecond)
+	}
+	for range 10 {
+		now = now.Add(5 * time.Millisecond)
+		gate.Review(now, true)
+	}
+	if !gate.Hurried(now) {
+		t.Error("the gateway is in no hurry")
+	}
+}
+
 // Clients that keep no connections open would otherwise be kept from a machine that has nothing to do.
 func TestThrottlingOutlastsTheIgnoredHandshakesReturnUnlessTheCoresGoIdle(t *testing.T) {
 	for _, saturated := range []bool{false, true} {
