@@ -20,6 +20,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"net"
 	"net/http"
 	"runtime"
 	"sync"
@@ -76,6 +77,7 @@ type Router interface {
 type Gateway struct {
 	config    Config
 	before    func(clock.Time) bool // is Now() < t, mostly without a system call
+	stateOf   func(*net.TCPConn) (_ socketState, open bool)
 	readCores func() cores.Ticks
 	ledger    *ledger.Ledger
 
@@ -112,6 +114,7 @@ type Gateway struct {
 	gate       overload.Gate
 	// reviewing says that reviewGate runs, and paused that it holds every new request.
 	reviewing, paused bool
+	followed          []followedResponse
 	unserved          *overload.Limiter // has the requests for which there is no version
 }
 
@@ -133,7 +136,7 @@ func New(config Config) *Gateway {
 		config.Now, before = clock.Now, clock.Before
 	}
 	return &Gateway{
-		config: config, before: before, readCores: cores.Read, ledger: ledger.New(config.Store, config.Retention),
+		config: config, before: before, stateOf: stateOf, readCores: cores.Read, ledger: ledger.New(config.Store, config.Retention),
 		unserved: overload.Shut(),
 		versions: map[control.Version]*version{},
 		plain:    lifetime.SlowList{Delay: disconnectGrace}, keyed: lifetime.SlowList{Delay: slowKeyed},

@@ -124,6 +124,7 @@ func (q *request) end() {
 	if q.limiter != nil {
 		q.leaveLimiter(now)
 	}
+	g.follow(q)
 	drained := q.version != nil && g.unpin(q.version, now)
 	g.mu.Unlock()
 	if drained {
