@@ -31,7 +31,7 @@ func (p *Planner) Explain(name string) (Explanation, error) {
 	spec := p.rules.Modules[module]
 	e := Explanation{
 		Module: name, Memory: spec.Memory, StartTime: time.Duration(spec.Start * float64(time.Second)),
-		Pending: p.pending(layout.SetOf(module)),
+		Pending: cmp.Or(p.pending(layout.SetOf(module)), p.offerText(layout.SetOf(module))),
 	}
 	for _, m := range p.present {
 		if m.Running.Has(module) {
@@ -140,8 +140,11 @@ func (p *Planner) offerText(modules layout.Set) string {
 		return ""
 	}
 	text := fmt.Sprintf("a layout is known that gains %.0f%% in calls and balance; ", 100*o.gain)
-	if p.controls.Frozen || p.controls.Rollout {
+	switch {
+	case p.controls.Frozen:
 		return text + "placement is frozen"
+	case p.controls.Rollout:
+		return text + "it waits for the rollout to end"
 	}
 	return text + fmt.Sprintf("it is adopted once the saving has lasted long enough to pay for %.0f machine-seconds of moving", o.price)
 }

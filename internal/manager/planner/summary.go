@@ -116,7 +116,7 @@ func (p *Planner) pending(modules layout.Set) string {
 		}
 	}
 	if machines == 0 {
-		return p.offerText(modules)
+		return ""
 	}
 	var parts []string
 	for _, part := range []struct {
@@ -133,7 +133,7 @@ func (p *Planner) pending(modules layout.Set) string {
 		}
 	}
 	if p.paused() {
-		parts = append(parts, "paused while placement is frozen")
+		parts = append(parts, "paused by a freeze, a rollout or the loss of a zone")
 	}
 	return fmt.Sprintf("%d of %d machines are changing: %s", machines, len(p.present), strings.Join(parts, "; "))
 }
