@@ -45,7 +45,8 @@ func Descending(field string) IndexOption {
 }
 
 // SameSince says that no conversion from the schema of the given Number on changes the types or values of the
-// index's fields. The index then stays readable when the table's Number rises. Otherwise it is filled again.
+// index's fields. The index then stays readable when the table's Number rises. Otherwise it is filled again,
+// after each deploy until every record has been converted.
 func SameSince(number uint64) IndexOption {
 	return func(o *table.IndexOptions) { o.SameSince = &number }
 }

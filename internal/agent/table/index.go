@@ -88,7 +88,7 @@ func (x *Index) define(group reflect.Type, options IndexOptions) (err error) {
 	if options.SameSince != nil {
 		number = *options.SameSince
 	}
-	x.name += fmt.Sprint(" in schema ", number)
+	x.name = schema.IndexName(x.name, number)
 	place, declared := slices.BinarySearch(d.schema.Indexes, x.name)
 	switch {
 	case x.group.typ != group:

@@ -81,7 +81,7 @@ func (s *Session) checkState(ctx context.Context, x *Index, epoch schema.Epoch) 
 	case err != nil:
 		return err
 	case string(record.Value) == epochEnded:
-		return outcome.Refused("%w, since a version that lacks it has begun to write", ErrIndexIncomplete)
+		return outcome.Refused("%w, since a version that does not keep it has begun to write", ErrIndexIncomplete)
 	case record.Revision == 0 && !epoch.Empty:
 		return outcome.Refused("%w; it is filled once the last version has exited, as `placewell status` shows", ErrIndexIncomplete)
 	}

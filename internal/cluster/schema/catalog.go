@@ -183,6 +183,9 @@ func (c *Catalog) Policy(version uint64) Policy {
 	policy := Policy{Write: map[string]int{}, Keep: map[string][]ID{}, Stamp: map[string]bool{}, Pack: true}
 	if r := c.find(version); r != nil {
 		policy.Uses = r.Uses
+		if c.soleWriter(version) != nil {
+			policy.Uses = withoutEnds(r.Uses)
+		}
 		for _, t := range r.Tables {
 			if !t.Hashed() {
 				continue

@@ -3,10 +3,20 @@ package schema
 import (
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 )
 
-// An index is named by its definition, so a changed one is another index.
+// IndexName names an index by its definition, so a changed one is another index.
+// No conversion from the schema number on changes its fields.
+func IndexName(fields string, number uint64) string {
+	return fields + " in schema " + strconv.FormatUint(number, 10)
+}
+
+func numberOfIndex(name string) uint64 {
+	number, _ := strconv.ParseUint(name[strings.LastIndexByte(name, ' ')+1:], 10, 64) // IndexName wrote it.
+	return number
+}
 
 // An Epoch is a run of versions that have all kept one index up to date, in a store that has not gone back.
 // An index is complete once it has been filled in its epoch, after every earlier version has gone.
@@ -34,7 +44,7 @@ func (c *Catalog) epochs(version uint64, t Table, consent Consent) (epochs map[s
 	h, known := c.Histories[t.Name]
 	for _, index := range t.Indexes {
 		epoch, goesOn := h.Indexes[index]
-		if !goesOn {
+		if !goesOn || c.convertsBelow(t, numberOfIndex(index)) {
 			epoch = Epoch{Stamp: version + uint64(max(consent.At.UnixMicro(), 0)), Empty: !known && len(c.Held[t.Name]) == 0}
 		}
 		put(&epochs, index, epoch)
@@ -42,17 +52,33 @@ func (c *Catalog) epochs(version uint64, t Table, consent Consent) (epochs map[s
 	return epochs
 }
 
-// ends returns Use.Ends for a version that is admitted now.
-func (c *Catalog) ends(t Table) (ended []IndexEpoch) {
+// convertsBelow reports whether t may meet a record whose schema is below number. The record's entries
+// then depend on the code of a conversion, and nothing can show that the build before had the same.
+func (c *Catalog) convertsBelow(t Table, number uint64) bool {
+	return slices.ContainsFunc(t.Forms, func(f Form) bool { return f.Number < number && c.holds(t, f) })
+}
+
+// ends returns Use.Ends for a version that is admitted now, with the given epochs.
+func (c *Catalog) ends(t Table, epochs map[string]Epoch) (ended []IndexEpoch) {
 	for _, r := range c.Releases {
 		other, _ := r.table(t.Name)
 		for _, index := range other.Indexes {
-			if r.Phase == Writing && !slices.Contains(t.Indexes, index) {
-				ended = append(ended, IndexEpoch{index, r.Uses[t.Name].Indexes[index].Stamp})
+			if theirs := r.Uses[t.Name].Indexes[index]; r.Phase == Writing && theirs != epochs[index] {
+				ended = append(ended, IndexEpoch{index, theirs.Stamp})
 			}
 		}
 	}
 	return ended
+}
+
+// withoutEnds returns the uses of a sole writer. The store's floor refuses every reader of the epochs that it had to end.
+func withoutEnds(uses map[string]Use) map[string]Use {
+	rest := maps.Clone(uses)
+	for table, use := range uses {
+		use.Ends = nil
+		rest[table] = use
+	}
+	return rest
 }
 
 // noteIndexes is part of the cut to r.
