@@ -97,7 +97,8 @@ func (c *Catalog) admit(version uint64, tables []Table, consent Consent) {
 		if !t.Hashed() {
 			use := c.use(t, consent)
 			use.Since = c.since(version, t, use)
-			use.Indexes, use.Ends = c.epochs(version, t, consent), c.ends(t)
+			use.Indexes = c.epochs(version, t, consent)
+			use.Ends = c.ends(t, use.Indexes)
 			put(&r.Uses, t.Name, use)
 		}
 		if keepFor := c.expiry(t, consent); keepFor > 0 {
