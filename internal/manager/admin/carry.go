@@ -22,18 +22,23 @@ const NotRestored = "does not restore "
 // That is the earlier one if the two agree in all that both binaries know. Otherwise it is the serving one, without
 // the settings that the earlier binary would reject, and kept names those in which they disagree.
 func CarrySettings(serving, earlier *control.Release) (text []byte, kept []string, _ error) {
-	now, err := knownTo(earlier).trimFile(serving.Config)
+	now, err := knownTo(earlier).trimFile(serving.Config, keepEmptied)
 	if err != nil {
 		return nil, nil, err
 	}
-	then, err := knownTo(serving).trimFile(earlier.Config)
+	then, err := knownTo(serving).trimFile(earlier.Config, keepEmptied)
+	if err != nil {
+		return nil, nil, err
+	}
+	// A table that had only settings which the serving binary does not know may have been removed along with them.
+	bare, err := knownTo(serving).trimFile(earlier.Config, dropEmptied)
 	if err != nil {
 		return nil, nil, err
 	}
 	listed := slices.Concat(serving.Program.Settings, earlier.Program.Settings)
 	kept = differing(then, now, listed)
 	switch lacking := differing(then, earlier.Config, listed); {
-	case kept == nil:
+	case kept == nil, differing(bare, now, listed) == nil:
 		return earlier.Config, nil, nil
 	case lacking != nil:
 		return nil, nil, fmt.Errorf("the serving settings have changed %s, and lack all or part of %s, which only the earlier binary takes; "+
@@ -83,12 +88,20 @@ func (k known) child(key string) known {
 	return k
 }
 
+// An emptied says what becomes of a struct's table when all its settings are trimmed. An entry of a map always stays.
+type emptied int
+
+const (
+	keepEmptied emptied = iota
+	dropEmptied
+)
+
 // trimFile returns a file with only the settings that are known.
-func (k known) trimFile(original []byte) ([]byte, error) {
+func (k known) trimFile(original []byte, rule emptied) ([]byte, error) {
 	text := textfile.Decode(original)
 	var file map[string]any
 	_ = toml.Unmarshal(text, &file) // A program has accepted it.
-	if !k.trim(file) {
+	if !k.trim(file, rule) {
 		return original, nil
 	}
 	w := speller{inline: settings.InlineTables(text)}
@@ -97,20 +110,23 @@ func (k known) trimFile(original []byte) ([]byte, error) {
 }
 
 // trim deletes the unknown settings within a value, and reports whether there were any.
-func (k known) trim(value any) (trimmed bool) {
+func (k known) trim(value any, rule emptied) (trimmed bool) {
 	switch value := value.(type) {
 	case map[string]any:
 		for key, inner := range value {
 			if below := k.child(key); below == nil {
 				delete(value, key)
 				trimmed = true
-			} else if below.trim(inner) {
+			} else if below.trim(inner, rule) {
 				trimmed = true
+				if table, ok := inner.(map[string]any); ok && len(table) == 0 && rule == dropEmptied && k["*"] == nil {
+					delete(value, key)
+				}
 			}
 		}
 	case []any:
 		for _, item := range value {
-			trimmed = k.trim(item) || trimmed
+			trimmed = k.trim(item, rule) || trimmed
 		}
 	}
 	return trimmed

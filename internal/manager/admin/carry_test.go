@@ -34,6 +34,10 @@ func TestARollbackCarriesTheSettingsThatItsBinaryKnows(t *testing.T) {
 		"a key's case":           {release("m.X = 1", "m.*"), release("m.x = 1", "m.*"), "m.X = 1", "[m.*]"},
 		"none known":             {release("m.key = 1"), release(""), "", "[]"},
 		"a nested one removed":   {release("m.r.a = 1", "m.r.a"), release("m.r.a = 1\nm.r.b = 1", "m.r.a", "m.r.b"), "m.r.a = 1\nm.r.b = 1", "[]"},
+		"its table removed too":  {release("", "m.r.a"), release("m.r.b = 1", "m.r.a", "m.r.b"), "m.r.b = 1", "[]"},
+		"its braces removed too": {release("", "m.r.a"), release("m.r = {b = 1}", "m.r.a", "m.r.b"), "m.r = {b = 1}", "[]"},
+		"its header left":        {release("[m.r]", "m.r.a"), release("m.r.b = 1", "m.r.a", "m.r.b"), "m.r.b = 1", "[]"},
+		"its entry removed too":  {release("", "m.p.*.a"), release("m.p.x.b = 1", "m.p.*.a", "m.p.*.b"), "", refused},
 		"new in a changed list":  {release("m.l = [{a = 2, c = 1}]", "m.l.a", "m.l.c"), release("m.l = [{a = 1}]", "m.l.a"), "m.l = [{a = 2}]", "[m.l]"},
 		"under double headers":   {release("m.k = 2\n[[n.l]]\np = {a = 1}", "m.k", "n.l.p.*"), release("m.k = 1\n[[n.l]]\np = {a = 1}", "m.k", "n.l.p.*"), "m.k = 2\n[[n.l]]\np = {a = 1}", "[m.k]"},
 	} {
