@@ -210,18 +210,11 @@ func restoreTableCommand() *cobra.Command {
 			return err
 		}
 		return flags.withPast(ctx, o.args[1], func(past *restore.Past, _ *archive.Archive, _ archive.Catalog) error {
-			// Even if the copy is cut short, no deploy may take the table for new, and its indexes for complete.
-			if err := o.NoteTable(ctx, admin.CopiedTable{Name: *as}); err != nil {
-				return err
-			}
-			records, err := past.CopyTable(ctx, o.args[0], store, *as)
+			records, err := past.CopyTable(ctx, o.args[0], store, *as, o.PermitCopy)
 			if records == 0 {
 				return cmp.Or(err, fmt.Errorf("table %s had no records as of %v", o.args[0], past.At))
 			}
 			err = errors.Join(err, o.NoteTable(ctx, admin.CopiedTable{Name: *as, From: o.args[0], Seal: past.Seal()}))
-			if into, _ := o.table(ctx, *as); len(into.Indexes) > 0 {
-				err = errors.Join(err, fmt.Errorf("%s was deployed during the copy, so its indexes lack records; `placewell deploy --again` fills them", *as))
-			}
 			return o.report(err, fmt.Sprintf("%s has the %d records of %s as of %v", *as, records, o.args[0], past.At))
 		})
 	})

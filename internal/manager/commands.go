@@ -61,6 +61,7 @@ func (m *manager) commands(deploy func(*leaderState, context.Context, admin.Depl
 	command(m, mux, admin.OpCheckStore, ofStore((*storekeeper.Keeper).Check))
 	command(m, mux, admin.OpPlanBackup, ofStore((*storekeeper.Keeper).PlanBackup))
 	command(m, mux, admin.OpAnnounceRestore, ofStore((*storekeeper.Keeper).AnnounceRestore))
+	command(m, mux, admin.OpPermitCopy, ofStore((*storekeeper.Keeper).PermitCopy))
 	command(m, mux, admin.OpNoteTable, ofStore((*storekeeper.Keeper).NoteCopiedTable))
 	command(m, mux, admin.OpForgetShards, ofStore((*storekeeper.Keeper).Forget))
 	command(m, mux, admin.OpBeginGeneration, ofStore((*storekeeper.Keeper).Resume))

@@ -70,7 +70,7 @@ func (a *archived) tablesAt(at kv.Instant, spaces ...string) kv.Store {
 	a.t.Helper()
 	past, into := must.Have(restore.Fetch(a.t.Context(), a.archive, a.catalog(), at, a.dir))(a.t), memory.New()
 	for _, space := range spaces {
-		must.Have(past.CopyTable(a.t.Context(), space, into, space))(a.t)
+		must.Have(past.CopyTable(a.t.Context(), space, into, space, permitAlways))(a.t)
 	}
 	must.Pass(a.t, past.Close())
 	return into

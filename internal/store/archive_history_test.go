@@ -139,11 +139,11 @@ func TestARestoredTableIsNotMixedWithOtherRecords(t *testing.T) {
 	past := must.Have(restore.Fetch(t.Context(), a.archive, a.catalog(), 0, c.dir))(t)
 	defer past.Close()
 	for range 2 {
-		must.Have(past.CopyTable(t.Context(), "kept", c.store(), "copy"))(t)
+		must.Have(past.CopyTable(t.Context(), "kept", c.store(), "copy", permitAlways))(t)
 	}
 	_, _, err := c.store().Swap(t.Context(), kv.Write{Key: kv.Key{Space: "other", Name: "later"}, Value: []byte("v")})
 	must.Pass(t, err)
-	_, err = past.CopyTable(t.Context(), "kept", c.store(), "other")
+	_, err = past.CopyTable(t.Context(), "kept", c.store(), "other", permitAlways)
 	if err == nil || len(contents(t, c.store(), "other")) != 1 || len(contents(t, c.store(), "copy")) != len(kept) {
 		t.Errorf("a copy into a table that has another record gave %v", err)
 	}

@@ -17,6 +17,18 @@ func (c *Catalog) Recall(copied map[string]History) {
 	}
 }
 
+// Copied records that a table has been given records that had the history source.
+// They do not expire with their source, and any indexes of the table are filled after the copy.
+func (c *Catalog) Copied(table string, source History) {
+	h := c.Histories[table]
+	joined := h.joined(source)
+	joined.KeepFor, joined.Indexes, joined.Reindex = 0, h.Indexes, h.Reindex
+	put(&c.Histories, table, joined)
+}
+
+// Declares reports whether a version that has been admitted, and is not forgotten, declares a table.
+func (c *Catalog) Declares(table string) bool { return len(c.only(table).Releases) > 0 }
+
 // WentBack records that the store may again hold records from before a sweep, and may have lost index entries.
 func (c *Catalog) WentBack() {
 	for table, h := range c.Histories {

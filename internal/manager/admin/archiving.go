@@ -15,6 +15,8 @@ const (
 	OpNoteTable = rpc.Op[CopiedTable, struct{}](131)
 	// OpAnnounceRestore says that a restore is about to stop and empty the shards. That holds until the next generation.
 	OpAnnounceRestore = rpc.Op[struct{}, struct{}](132)
+	// OpPermitCopy returns the version as which records may be copied into a table.
+	OpPermitCopy = rpc.Op[string, uint64](133)
 )
 
 // A CopiedTable has the records that the table From had in a backup. Seal is that backup's, and says which fields they may hold.
@@ -47,6 +49,11 @@ func (h *BackupHealth) String() string {
 // PlanBackup replaces the plan of the continuous backup. The zero plan stops it.
 func (c *Client) PlanBackup(ctx context.Context, plan kv.BackupPlan) error {
 	return sendUpgraded(ctx, c, "a continuous backup", OpPlanBackup, plan)
+}
+
+// PermitCopy is a restore.Permit.
+func (c *Client) PermitCopy(ctx context.Context, table string) (version uint64, _ error) {
+	return call(ctx, c, OpPermitCopy, table)
 }
 
 // NoteTable has the managers read which schemas a table's records have.

@@ -1,6 +1,8 @@
 package rollout
 
 import (
+	"errors"
+	"fmt"
 	"reflect"
 	"time"
 
@@ -28,10 +30,22 @@ func (s *State) Recalled(wall time.Time, copies ...Histories) *State {
 	return next
 }
 
-// Copied returns the state in which a table has been given records that had the given history. They do not expire with their source, and have no index entries.
+// Copying returns the state in which records may be copied into a table, as writes of the serving version.
+// They get no index entries. But a later version that declares the table does not take it for new,
+// and fills its indexes once the store refuses the serving version, and so the copy.
+func (s *State) Copying(table string) (*State, error) {
+	switch {
+	case s.Serving.Version == 0 || s.Restored:
+		return nil, errors.New("no version is serving; deploy the program first, or wait for its rollout")
+	case s.Data.Declares(table):
+		return nil, fmt.Errorf("a version that uses the table %s has been deployed, so no more records can be copied into it", table)
+	}
+	return s.Copied(table, schema.History{}), nil
+}
+
+// Copied returns the state in which a table has been given records that had the given history.
 func (s *State) Copied(table string, source schema.History) *State {
-	source.KeepFor, source.Indexes, source.Reindex = 0, nil, false
-	return s.edit(0, func(s *State, _ *Rollout) { s.Data.Recall(Histories{table: source}) })
+	return s.edit(0, func(s *State, _ *Rollout) { s.Data.Copied(table, source) })
 }
 
 // Surveyed returns the state that knows what a survey of some tables found. The

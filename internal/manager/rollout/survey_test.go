@@ -24,3 +24,30 @@ func TestACopiedTableKeepsTheFieldsOfItsSourceAndDoesNotExpire(t *testing.T) {
 		t.Error("the copy expires")
 	}
 }
+
+func TestATableIsCopiedOnlyUnderAVersionThatGoesBeforeItsIndexesAreFilled(t *testing.T) {
+	f := newFixture(t)
+	wantRefusal := func(s *State, when string) {
+		if _, err := s.Copying("copy"); err == nil {
+			t.Errorf("a copy is permitted %s", when)
+		}
+	}
+	wantRefusal(f.state, "before the first deploy")
+	f.submit(Request{})
+	f.settle()
+	wantRefusal(f.state.Restart(0, "", time.Time{}), "after a restore")
+
+	index := schema.IndexName("Customer", 0)
+	indexed := schema.Table{Name: "copy", Forms: []schema.Form{{ID: 7, Fields: []schema.Field{{Type: "struct"}}}}, Writable: 1, Indexes: []string{index}}
+	f.submit(Request{Build: Build{Tables: []schema.Table{indexed}}})
+	queued := f.state.Active()
+	wantRefusal(f.state.start(queued, time.Time{}), "once a version that takes the table for new is starting")
+
+	copying, err := f.state.Copying("copy")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if epoch := copying.start(queued, time.Time{}).Data.Policy(queued.Version).Uses["copy"].Indexes[index]; epoch.Empty || epoch.Stamp == 0 {
+		t.Errorf("the index of a table that is being copied has the epoch %+v", epoch)
+	}
+}

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -17,10 +19,17 @@ import (
 // tableWriters is how many writes are under way for each shard of the backup, so that requests are not crowded out.
 const tableWriters = 64
 
+// A Permit returns the version as which records may now be copied into a table, or why they may not.
+type Permit func(ctx context.Context, table string) (version uint64, _ error)
+
 // CopyTable writes a table's records into another table of a store, and returns how many there are.
 // That table may have only records that this call would write, so after an error it may be run again.
-func (p *Past) CopyTable(ctx context.Context, table string, into kv.Store, as string) (int64, error) {
+func (p *Past) CopyTable(ctx context.Context, table string, into kv.Store, as string, permit Permit) (int64, error) {
 	if err := p.checkSubset(ctx, table, into, as); err != nil {
+		return 0, err
+	}
+	w := &tableWriter{into: into, table: as, permit: permit}
+	if err := w.renew(ctx, 0); err != nil {
 		return 0, err
 	}
 	var count atomic.Int64
@@ -36,7 +45,7 @@ func (p *Past) CopyTable(ctx context.Context, table string, into kv.Store, as st
 				}
 				if e.Revision != 0 {
 					count.Add(1)
-					writing.Go(func() error { return insert(ctx, into, kv.Key{Space: as, Name: e.Name}, e.Value) })
+					writing.Go(func() error { return w.insert(ctx, e.Name, e.Value) })
 				}
 			}
 			return ctx.Err()
@@ -68,12 +77,45 @@ func (p *Past) viewOf(slot int) (v *shard.View) {
 	return v
 }
 
-func insert(ctx context.Context, into kv.Store, key kv.Key, value []byte) error {
-	there, won, err := into.Swap(ctx, kv.Write{Key: key, Value: value})
-	if err == nil && !won && !bytes.Equal(there.Value, value) {
-		return taken(key)
+type tableWriter struct {
+	into   kv.Store
+	table  string
+	permit Permit
+	// version is that of the latest permit, and changes under renewing.
+	version  atomic.Uint64
+	renewing sync.Mutex
+}
+
+func (w *tableWriter) insert(ctx context.Context, name string, value []byte) error {
+	key := kv.Key{Space: w.table, Name: name}
+	for {
+		version := w.version.Load()
+		there, won, err := w.into.Swap(ctx, kv.Write{Key: key, Value: value, Version: version})
+		if err == nil && !won && !bytes.Equal(there.Value, value) {
+			return taken(key)
+		}
+		if !errors.Is(err, kv.ErrFenced) {
+			return err
+		}
+		if err := w.renew(ctx, version); err != nil {
+			return fmt.Errorf("the copy is incomplete: %w", err)
+		}
 	}
-	return err
+}
+
+// renew gets a permit for a version above stale, unless another write has.
+func (w *tableWriter) renew(ctx context.Context, stale uint64) error {
+	w.renewing.Lock()
+	defer w.renewing.Unlock()
+	if w.version.Load() > stale {
+		return nil
+	}
+	version, err := w.permit(ctx, w.table)
+	if err != nil || version <= stale {
+		return cmp.Or(err, kv.ErrFenced)
+	}
+	w.version.Store(version)
+	return nil
 }
 
 func taken(key kv.Key) error {
