@@ -43,13 +43,13 @@ func buildAndEnter() error {
 		return err
 	}
 	defer release()
-	const unruly, moody, errands = "./testdata/unruly", "./testdata/moody", "./testdata/errands"
+	const unruly, moody, errands, orders = "./testdata/unruly", "./testdata/moody", "./testdata/errands", "./testdata/orders"
 	for name, pkg := range map[string]string{
 		"placewell": "./cmd/placewell", "old": unruly, "both": unruly, "new": unruly, "sickly": "./testdata/sickly", "bulky": "./testdata/bulky",
 		"nophone": unruly, "rebuilt": unruly, "moody": moody, "renamed": moody, "moved": moody, "resumable": moody, "split": moody,
 		"carrier": "./testdata/carrier", "expiring": unruly,
 		"errands": errands, "converted": errands, "swept": errands, "taskless": errands,
-		"indexed": "./testdata/orders", "unindexed": "./testdata/orders",
+		"indexed": orders, "unindexed": orders, "warm-indexed": orders, "warm-unindexed": orders, "copied": orders, "lapsing": orders,
 	} {
 		build := exec.Command("go", "build", "-ldflags=-w -X main.shape="+name, "-o", filepath.Join(dir, name), pkg)
 		if name == "placewell" {

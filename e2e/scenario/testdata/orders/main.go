@@ -1,4 +1,4 @@
-// Orders keeps a table, which has an index by customer if the shape is "indexed".
+// Orders keeps a table, which has an index by customer unless the shape ends in "unindexed".
 package main
 
 import (
@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,17 +23,28 @@ type order struct{ Customer, Placed, Edits int }
 
 var (
 	shape      string
-	orders     = state.NewTable[order]("orders")
+	orders     *state.Table[order]
 	byCustomer *state.Index[int, order]
 )
 
 func main() {
-	if shape == "indexed" {
+	switch shape {
+	case "copied":
+		orders = state.NewTable[order]("copied")
+	case "lapsing":
+		orders = state.NewTable[order]("orders", state.KeepFor(time.Second))
+	default:
+		orders = state.NewTable[order]("orders")
+	}
+	options := []placewell.Option{placewell.TellCauses(), placewell.Route("POST /do/{what}/{key}", (*desk).serve, placewell.Timeout(30*time.Second))}
+	if strings.HasPrefix(shape, "warm") {
+		options = append(options, placewell.Resumable())
+	}
+	if !strings.HasSuffix(shape, "unindexed") {
 		byCustomer = state.NewIndex[int](orders, "Customer", state.Descending("Placed"))
 	}
 	open := func(context.Context, struct{ Dir string }) (*desk, error) { return new(desk), nil }
-	placewell.Main(placewell.DefineWith("worker", open, placewell.TellCauses(),
-		placewell.Route("POST /do/{what}/{key}", (*desk).serve, placewell.Timeout(30*time.Second))))
+	placewell.Main(placewell.DefineWith("worker", open, options...))
 }
 
 type desk struct{}
@@ -107,7 +119,15 @@ func list(ctx context.Context, customer, limit int) (keys []string, _ error) {
 
 // audit compares the index with the table, and returns the number of records.
 func audit(ctx context.Context) (int, error) {
-	all, _, err := orders.Scan(ctx, "", 1e6)
+	all, next, err := orders.Scan(ctx, "", 1e6)
+	for err == nil && next != "" {
+		var page []state.Entry[order]
+		page, next, err = orders.Scan(ctx, next, 1e6)
+		all = append(all, page...)
+	}
+	if err != nil {
+		return 0, err
+	}
 	slices.SortFunc(all, func(a, b state.Entry[order]) int { return cmp.Compare(b.Value.Placed, a.Value.Placed) })
 	groups := map[int][]string{}
 	for _, entry := range all {
@@ -119,7 +139,7 @@ func audit(ctx context.Context) (int, error) {
 			return -1, err
 		}
 	}
-	return len(all), err
+	return len(all), nil
 }
 
 // measure times one kind of operation, one at a time, on a table with count seeded records.
