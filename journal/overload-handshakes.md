@@ -38,6 +38,7 @@ So whether 3× holds depends on what a request costs beside a packet, and a fast
 
 **Handshakes alone were not enough.** HAProxy keeps hundreds of spare connections, so at 160 µs a packet it filled a machine's queue before it dialled, and its handshakes then timed out.
 One machine got 26 to 33% at 3×, where the old code got 96 and 77% of a best rate a fifth lower. So the responses to requests that queued for 50 ms are still followed, and count as late handshakes.
+That gave 50 and 66%. The old code gave 64 and 55% under the same load, but lost 160 to 408 attempts where this loses 2,000, and recovered in 1 s where this once took over 3. **So that case is probably still worse.**
 
 Any other request no longer causes a sample or its system calls, and a new connection causes one more. Admission still has six mechanisms, since the others were not touched.
 
@@ -51,13 +52,14 @@ We ran the counting copy of that. Each cell is the goodput, as a share of what t
 | --- | --- | --- | --- | --- |
 | Before, from [the last check](check-overload.md) | 79 to 88% | 2%, 101%, 114% | | 4 to 5%, never |
 | Handshakes alone, on eight quiet cores, 1,714, one run | 102%, 0 s | 134%, 2 s | **75%, 5 s** | **8%, never** |
+| **Today's**, on the same cores, 1,746, one run | 94%, 1 s | 111%, 3 s | not run | not run |
 | Earlier forms, on four busy cores, as if 1,700, mostly with shorter triggers | 97 to 118% in four runs | 120 to 147% in four | 64 to 86% at 2.6× in three | never recovered in most |
 
 Stalls drew no refusal with today's rule for silences, and 98 in one run of three without it. The trial's clients got 101% at 2× from an earlier form, and still had not recovered after 10 s.
 
 Behind HAProxy, on the quiet cores, handshakes alone gave 99 and 95% of the whole best rate at 3×, against 83 and 72% in the last check.
 
-With `--tls --machines 1 --room 8 --packet-us 0`, and triggers of 4 or 5 s:
+With `--tls --machines 1 --room 8 --packet-us 0`, and triggers of 4 or 5 s, before responses were followed:
 
 | TLS handshakes | Best rate | Half the CPU | 2× | 3× |
 | --- | --- | --- | --- | --- |
