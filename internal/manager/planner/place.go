@@ -26,7 +26,8 @@ func (p *Planner) place() {
 	}
 	p.admitJoiners()
 	known := p.problem != nil
-	if p.migration.optional() && p.zoneIsLost() {
+	// In a staggered move, the machine that is to start a module may have minutes to wait for its turn. A repair starts it now.
+	if p.migration.optional() && p.zoneIsLost() || p.migration.staggered && p.membersLackModule() {
 		p.stayPut()
 	}
 	current := p.wanted()
@@ -45,6 +46,15 @@ func (p *Planner) place() {
 		repaired, p.problem = search.Repair(&p.rules, current.Alike(), p.random)
 	}
 	p.adopt(p.assign(repaired), repair, p.affordableShare())
+}
+
+// membersLackModule reports whether some module neither serves on a member, nor is starting on one.
+func (p *Planner) membersLackModule() bool {
+	lacking := p.rules.Everything()
+	for _, m := range p.members {
+		lacking = lacking.Minus(m.Serving).Minus(m.Held.And(m.Want))
+	}
+	return !lacking.Empty()
 }
 
 // takeOver accepts what the machines run as the layout, if that is every module

@@ -97,7 +97,7 @@ func Advance(rules *layout.Rules, machines []*Machine, pace Pace, now clock.Time
 			m.toldAt = now
 		}
 		v.finish(m)
-		m.begun = m.begun || !v.Staggered || m.Held.Empty()
+		m.begun = m.begun || !v.Staggered || m.Held.Empty() || m.Draining
 		if m.begun {
 			v.start(m)
 		}

@@ -1,0 +1,100 @@
+package planner_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/placewell/placewell/internal/manager/planner/simulate"
+)
+
+// The planner holds its layout while a zone is lost or withheld. That must hold up no repair and no drain.
+func TestRepairsAndDrainsGoOnThroughAZonesOutage(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(*upsetSeeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := seeded(seed)
+			each := 4 + random.IntN(3)
+			w := generate(t, simulate.Spec{Seed: seed, Modules: 10 + random.IntN(20), Machines: 1.2 + 2*random.Float64()})
+			c := inZones(newCluster(w, 3*each, seed), each, each, each)
+			c.Rate /= 4
+			serve(t, c, time.Duration(random.IntN(40))*time.Second)
+			pause := func() { c.Run(time.Duration(1+random.IntN(40)) * simulate.Tick) }
+			if !c.Planner.Moving() {
+				c.Planner.Exchange(shuffledPlaces(c, random))
+				pause()
+			}
+			c.MayLose, c.Controls.Rollout = true, random.IntN(2) == 0
+			lost := random.IntN(3) > 0
+			for _, m := range c.Machines[:each] {
+				m.Down, m.Withheld = lost, !lost
+			}
+			for range 3 {
+				if random.IntN(3) == 0 {
+					replan(c, throughLog(t, c.Planner.State()))
+				}
+				pause()
+				m := c.Machines[each+random.IntN(2*each)]
+				if random.IntN(2) == 0 {
+					m.Down = true
+				} else {
+					m.Draining = true
+				}
+			}
+			c.Run(40 * time.Second)
+			c.MayLose = false
+			c.Run(5 * time.Second)
+			// A draining machine keeps a module for as long as a regrouping has left that short of replicas.
+			for end := c.Now.Add(2 * time.Minute); c.Planner.Moving() && c.Now < end; {
+				c.Run(time.Second)
+			}
+			wantDrained(t, c)
+			if t.Failed() || c.Violation != nil || c.Planner.Problem() != nil {
+				t.Errorf("the planner's problem is %v, after %q", c.Planner.Problem(), c.Planner.TakeNotes())
+			}
+		})
+	}
+}
+
+func TestNoRepairOrDrainWaitsForItsTurnInARegrouping(t *testing.T) {
+	t.Parallel()
+	for name, dies := range map[string]bool{"repair": true, "drain": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(larkspur(t), 24, 1)
+			c.Rate /= 4
+			serve(t, c, 90*time.Second)
+			c.Planner.Exchange(shuffledPlaces(c, seeded(1)))
+			c.Run(time.Second)
+			struck := holders(c, "ledger")
+			for _, m := range struck {
+				m.Down, m.Draining = dies, !dies
+			}
+			c.MayLose = dies
+			c.Run(16 * time.Second) // The ledger has a limit, so it waits 13 s for the leases of dead machines.
+			if len(holders(c, "ledger")) == 0 {
+				t.Error("the ledger has no replica")
+			}
+			wantDrained(t, c)
+		})
+	}
+}
+
+func wantDrained(t *testing.T, c *simulate.Cluster) {
+	t.Helper()
+	for _, m := range c.Machines {
+		if m.Draining && !m.Down && len(m.Running()) > 0 {
+			t.Errorf("%s is drained, and runs %v", m.Name, m.Running())
+		}
+	}
+}
+
+func shuffledPlaces(c *simulate.Cluster, random *rand.Rand) map[string]string {
+	places := map[string]string{}
+	for i, other := range random.Perm(len(c.Machines)) {
+		places[c.Machines[i].Name] = c.Machines[other].Name
+	}
+	return places
+}
