@@ -46,7 +46,8 @@ One replica was filled as fast as two shared cores allowed, with values of 16 by
 | Memory with one arena, at a later commit | 442 | 541 | 561 | 880 | | | |
 
 The manual allowed 934 MiB. Past 20 million records, 17 arenas of glibc's allocator held 790 MiB for a cache of 288, and Go's heap had 600. Two small shards side by side
-ended at 426 MiB with many arenas and 342 with one, for the same CPU. The systemd unit now sets `MALLOC_ARENA_MAX=1`. A call of `mallopt` would need C in the program.
+ended at 426 MiB with many arenas and 342 with one, for the same CPU. The systemd unit first set `MALLOC_ARENA_MAX=1`, which left out containers and every other way to start a server.
+`placewell store` now starts itself again with that variable. A call of `mallopt` would need C in the program.
 
 The run of 50 million ended before its sweep and move, since I starved it with another job and a write of the fill timed out. The manual has those for 20 million.
 

@@ -176,7 +176,7 @@ func (s *shard) startServer(o orders, listener *net.TCPListener, cpus string) er
 	}
 	encoded, _ := json.Marshal(o) // Strings and bytes always encode.
 	cmd.Stdin, cmd.Stderr, cmd.ExtraFiles = bytes.NewReader(encoded), os.Stderr, []*os.File{socket}
-	// The allocator is set as in the systemd unit, unless the caller has set it.
+	// The allocator is set as `placewell store` sets it, unless the caller has set it.
 	cmd.Env = slices.Concat([]string{"MALLOC_ARENA_MAX=1"}, os.Environ(), []string{serverEnv + "=1"})
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := cmd.Start(); err != nil {
