@@ -26,11 +26,15 @@ func (s *server) tend(ctx context.Context, _ uint16, request, reply []byte) (_ [
 	s.peers.Witness(chore.Page.Next.Instant)
 	chore.Page.Next.Instant = 0
 	page, answer := chore.Page, kv.Answer{}
+	var overdue bool
 	if chore.KeepFor > 0 {
-		err = s.scanInTurn(ctx, page.Next.Epoch, func(v *shard.View) { page, answer = v.Expiring(&chore) })
+		err = s.scanInTurn(ctx, page.Next.Epoch, func(v *shard.View) {
+			page, answer = v.Expiring(&chore)
+			overdue = v.Overdue(chore, page)
+		})
 	}
 	if err == nil && answer.Status == kv.OK {
-		page.Entries, answer, err = s.tendInPieces(ctx, &chore, page.Entries)
+		page.Entries, answer, err = s.tendInPieces(ctx, &chore, page.Entries, overdue)
 	}
 	if err != nil {
 		return nil, refusal(err)
@@ -39,7 +43,7 @@ func (s *server) tend(ctx context.Context, _ uint16, request, reply []byte) (_ [
 	return answer.Append(reply), nil
 }
 
-func (s *server) tendInPieces(ctx context.Context, chore *kv.Chore, entries []kv.Entry) (left []kv.Entry, answer kv.Answer, err error) {
+func (s *server) tendInPieces(ctx context.Context, chore *kv.Chore, entries []kv.Entry, urgent bool) (left []kv.Entry, answer kv.Answer, err error) {
 	var pieces []piece
 	for len(entries) > 0 {
 		rows, size := 0, 0
@@ -49,7 +53,7 @@ func (s *server) tendInPieces(ctx context.Context, chore *kv.Chore, entries []kv
 		some := entries[:rows]
 		entries = entries[rows:]
 		rest := max(time.Duration(rows)*time.Second/choreRate, time.Duration(size)*time.Second/intakeRate)
-		pieces = append(pieces, piece{rest: rest, change: func(b *shard.Batch) {
+		pieces = append(pieces, piece{rest: rest, urgent: urgent, change: func(b *shard.Batch) {
 			missed, verdict := b.Tend(chore, some)
 			left = append(left, missed...)
 			if verdict.Status != kv.OK {
@@ -65,6 +69,8 @@ func (s *server) tendInPieces(ctx context.Context, chore *kv.Chore, entries []kv
 type piece struct {
 	change func(*shard.Batch)
 	rest   time.Duration
+	// urgent keeps the governor from stretching the rest.
+	urgent bool
 }
 
 // changeInPieces is change for one piece after another. It waits for one to commit before the next only
@@ -80,7 +86,11 @@ func (s *server) changeInPieces(ctx context.Context, turn restingTurn, pieces []
 			if s.commitsOneByOne() {
 				<-j.done
 			}
-			return max(s.written.governor.Stretch(began, p.rest), time.Since(began))
+			rest = s.written.governor.Stretch(began, p.rest)
+			if p.urgent {
+				rest = p.rest
+			}
+			return max(rest, time.Since(began))
 		}
 		if p.rest == 0 {
 			queue()

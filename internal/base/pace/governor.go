@@ -28,6 +28,8 @@ type Governor struct {
 	stretch float64
 	// worked is the time of the last step, and helped that at which slowing the work down last sufficed.
 	worked, helped time.Time
+	// felt is the time of the last slow request.
+	felt time.Time
 }
 
 // Note takes the latency of a request. Zero stands for a step of the work that no request waited for.
@@ -44,7 +46,11 @@ func (g *Governor) Note(now time.Time, latency time.Duration) {
 	case took > 0 && (now.Sub(g.worked) > aftermath || now.Sub(g.helped) > aftermath):
 		g.usual = follow(g.usual, took > g.usual)
 	}
-	g.stretch = min(max(follow(g.stretch, took > slack*g.usual), 1), longestStretch)
+	slow := took > slack*g.usual
+	if slow {
+		g.felt = now.Add(latency)
+	}
+	g.stretch = min(max(follow(g.stretch, slow), 1), longestStretch)
 }
 
 // Usual returns the percentile that it has learnt, or 0.
@@ -73,7 +79,8 @@ func follow(estimate float64, slow bool) float64 {
 func (g *Governor) Stretch(now time.Time, rest time.Duration) time.Duration {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if now.Sub(g.worked) > aftermath {
+	// It takes thousands of quick requests to undo a stretch, and those may never come.
+	if now.Sub(g.worked) > aftermath || now.Sub(g.felt) > aftermath {
 		g.stretch = 1
 	}
 	g.worked = now

@@ -58,3 +58,18 @@ func TestWorkIsNotHeldBackForALoadThatHasRisenByItself(t *testing.T) {
 		t.Errorf("it ran at %.2f of its speed, and then at %.2f", first, later)
 	}
 }
+
+func TestWorkRegainsItsSpeedOnceTheRequestsHaveStopped(t *testing.T) {
+	t.Parallel()
+	h := newHost(2)
+	h.serve(false)
+	h.serve(true)
+	var rest time.Duration
+	for range 10 {
+		h.now = h.now.Add(time.Second)
+		rest = h.Stretch(h.now, time.Millisecond)
+	}
+	if rest != time.Millisecond {
+		t.Errorf("a rest of 1ms still takes %v", rest)
+	}
+}

@@ -165,3 +165,20 @@ func TestAChoreLeavesARecordThatItsBatchHasJustWritten(t *testing.T) {
 		t.Errorf("the record reads as %+v", got)
 	}
 }
+
+func TestARecordIsOverdueOnceItHasOutlivedItsExpiryByATenth(t *testing.T) {
+	t.Parallel()
+	for age, want := range map[time.Duration]bool{19 * day: false, 21 * day: false, 23 * day: true} {
+		d := newDated(t)
+		d.write("k")
+		d.reading.Time += age
+		chore := kv.Chore{KeepFor: 20 * day, Now: d.wall(), Page: kv.Page{Next: kv.Listing{From: kv.Key{Space: "s"}}}}
+		d.run(func(b *Batch) {
+			b.SetWallClock(d.wall())
+			page, _ := b.Expiring(&chore)
+			if b.Overdue(chore, page) != want {
+				t.Errorf("at the age of %v, overdue is not %v", age, want)
+			}
+		})
+	}
+}

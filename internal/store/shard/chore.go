@@ -33,6 +33,17 @@ func (v *View) Expiring(chore *kv.Chore) (kv.Page, kv.Answer) {
 	return page, kv.Answer{}
 }
 
+// Overdue reports whether a page from Expiring has outlived its table's expiry by a tenth. Expiry must then stop
+// giving way to writes, or they could outrun it until the disk is full. The page's first record serves as a sample.
+func (v *View) Overdue(chore kv.Chore, page kv.Page) bool {
+	if len(page.Entries) == 0 {
+		return false
+	}
+	chore.KeepFor += chore.KeepFor / 10
+	first := v.stored(recordKey(page.Key(page.Entries[0])))
+	return first.date != 0 && v.needsExpiry(first, &chore)
+}
+
 // Tend does a chore on some of its records, and returns those that it could not rewrite.
 func (b *Batch) Tend(chore *kv.Chore, entries []kv.Entry) (left []kv.Entry, _ kv.Answer) {
 	switch {
