@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/sleep"
@@ -9,40 +10,60 @@ import (
 
 // A method must see the writes that came before its call, but it seldom uses their keys. So a call need not wait
 // for a record's first write. It names the key instead, and a process that does use it asks the shard until the write is there.
-// That would not tell one write from another, and only the transaction's first branch knows that a write is the first.
+// That would not tell one write from another. Only the transaction's first branch can know that a write is the first,
+// and only while no other process is at work in the transaction.
+//
+// A first write that fails must end the wait too. It writes the record as it was, or else aborts the transaction.
 
-const askEvery = time.Millisecond
-
-// keysUnderWay returns those that a call names.
-func (b *branch) keysUnderWay() (keys []kv.Key) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	for _, k := range b.keys {
+// noteDeparture counts a call that leaves the process, and returns the keys that it names.
+func (s *Scope) noteDeparture() (underWay []kv.Key) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.departed = true
+	s.remoteCalls++
+	for _, k := range s.keys {
 		if k.writtenByCaller || k.firstWrite && k.last != nil {
-			keys = append(keys, k.Key)
+			underWay = append(underWay, k.Key)
 		}
 	}
-	return keys
+	return underWay
+}
+
+// rewrite takes the place of a first write that has failed. That fails the transaction, so this is never applied.
+func (op *Op) rewrite() {
+	if record, err := op.Lock(); err == nil {
+		_, _, _ = op.Swap(kv.Write{Always: true, Value: record.Value, Delete: record.Revision == 0}) // An error stays in the branch.
+	}
 }
 
 // awaitCallersWrite returns once the key has the write that was under way when the branch was called, if there was one.
 func (op *Op) awaitCallersWrite() error {
-	for written := false; ; {
-		var missing bool
-		err := op.note(func(s *Scope) {
-			missing = s.keys[op.place].writtenByCaller && !written
-			s.keys[op.place].writtenByCaller = missing
-		})
-		if err != nil || !missing {
+	var underWay bool
+	err := op.note(func(s *Scope) { underWay = s.keys[op.place].writtenByCaller })
+	if err != nil || !underWay {
+		return err
+	}
+	if err := op.pollUntilWritten(); err != nil {
+		return op.scope.abort(err)
+	}
+	return op.note(func(s *Scope) { s.keys[op.place].writtenByCaller = false })
+}
+
+func (op *Op) pollUntilWritten() error {
+	s, backoff := op.scope, sleep.Backoff{First: time.Millisecond, Longest: 8 * time.Millisecond}
+	for lastPending := time.Now(); time.Now().Before(s.deadline); {
+		if written, err := s.id.Wrote(op.ctx, &s.carrier, op.key); written || err != nil {
 			return err
 		}
-		s := op.scope
-		written, err = s.id.Wrote(op.ctx, &s.carrier, op.key)
-		if err != nil {
-			return s.abort(err)
+		if time.Since(lastPending) >= kv.WoundAfter { // The question costs the deciding shard a write.
+			if pending, err := s.id.Pending(op.ctx, s.store.Store); !pending || err != nil {
+				return cmp.Or(err, kv.ErrAborted)
+			}
+			lastPending = time.Now()
 		}
-		if !written && (!sleep.For(op.ctx, askEvery) || time.Now().After(s.deadline)) {
-			return s.abort(kv.ErrLongWait)
+		if !sleep.For(op.ctx, backoff.Next()) {
+			break
 		}
 	}
+	return kv.ErrAborted
 }

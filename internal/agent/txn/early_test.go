@@ -10,6 +10,7 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/memory"
+	"github.com/placewell/placewell/state"
 )
 
 const swapTime = 20 * time.Millisecond
@@ -55,6 +56,113 @@ func TestACallOvertakesOnlyARecordsFirstWriteAndStillSeesIt(t *testing.T) {
 				}
 				return err
 			}))
+		})
+	}
+}
+
+// depart begins a call to another process. It returns the method's scope, and what ends the call.
+func depart(t *testing.T, caller *txn.Scope, store kv.Store) (method *txn.Scope, reply func()) {
+	call := must.Have(caller.Enter())(t)
+	method = must.Have(txn.Join(t.Context(), store, must.Have(call.Depart(t.Context(), kv.Writer{}))(t)))(t)
+	return method, func() {
+		method.Close()
+		must.Have(call.CutReport(method.AppendReport(nil), nil))(t)
+		call.Leave(nil)
+	}
+}
+
+func get(ctx context.Context, s *txn.Scope, key kv.Key) (value string, err error) {
+	err = s.Do(ctx, kv.Writer{}, key, func(op *txn.Op) error {
+		record, err := op.Get()
+		value = string(record.Value)
+		return err
+	})
+	return value, err
+}
+
+func TestAMethodDoesNotTakeAnotherCallsWriteForItsCallers(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		store, key := slowSwapStore{memory.New()}, kv.Key{Space: "t", Name: "k"}
+		handler := txn.New(t.Context(), store)
+		beside, _ := depart(t, handler, store)
+		must.Pass(t, beside.Overwrite(kv.Writer{}, key, []byte("earlier")))
+		must.Pass(t, beside.Flush(t.Context()))
+
+		must.Pass(t, handler.Overwrite(kv.Writer{}, key, []byte("later")))
+		method, _ := depart(t, handler, store)
+		if saw, err := get(t.Context(), method, key); saw != "later" {
+			t.Errorf("the method saw %q, %v", saw, err)
+		}
+		must.Pass(t, handler.Flush(t.Context()))
+	})
+}
+
+func TestACallOvertakesAWriteOnceTheEarlierCallsHaveEnded(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		store, began := slowSwapStore{memory.New()}, time.Now()
+		handler := txn.New(t.Context(), store)
+		defer handler.Close()
+		_, reply := depart(t, handler, store)
+		reply()
+		must.Pass(t, handler.Overwrite(kv.Writer{}, kv.Key{Space: "t", Name: "k"}, nil))
+		_, reply = depart(t, handler, store)
+		reply()
+		if took := time.Since(began); took > 0 {
+			t.Errorf("the second call waited for %v", took)
+		}
+	})
+}
+
+// A fullStore refuses each write, after a while.
+type fullStore struct{ kv.Store }
+
+func (s fullStore) Step(ctx context.Context, w kv.Write, step kv.Step) (kv.Answer, error) {
+	if step.Kind == kv.StepSwap {
+		time.Sleep(swapTime)
+		return kv.Answer{}, kv.ErrFull
+	}
+	return s.Store.Step(ctx, w, step)
+}
+
+func TestAMethodStopsWaitingForAWriteThatTheStoreHasRefused(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		store, key, began := fullStore{memory.New()}, kv.Key{Space: "t", Name: "k"}, time.Now()
+		handler := txn.New(t.Context(), store)
+		must.Pass(t, handler.Overwrite(kv.Writer{}, key, []byte("new")))
+		method, _ := depart(t, handler, store)
+		_, err := get(t.Context(), method, key)
+		wantError(t, err, state.ErrAborted)
+		if took := time.Since(began); took > 2*kv.WoundAfter {
+			t.Errorf("the method waited for %v", took)
+		}
+	})
+}
+
+func TestAMethodSeesTheOldRecordIfItsCallersWriteHasFailed(t *testing.T) {
+	t.Parallel()
+	for _, old := range []string{"", "old"} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, store, key := t.Context(), memory.New(), kv.Key{Space: "t", Name: "k"}
+			before, _, err := store.Swap(ctx, kv.Write{Key: key, Value: []byte(old), Delete: old == ""})
+			must.Pass(t, err)
+			handler := txn.New(ctx, store)
+			must.Pass(t, handler.StartWith(kv.Writer{}, kv.Rider{Kind: kv.StepSwap, Write: kv.Write{Key: key}}, func(*txn.Op) error {
+				time.Sleep(swapTime)
+				return errOwn
+			}))
+			method, reply := depart(t, handler, store)
+			if saw, err := get(ctx, method, key); saw != old || err != nil {
+				t.Fatalf("the method saw %q, %v; want %q", saw, err, old)
+			}
+			reply()
+			handler.Close()
+			wantError(t, handler.Commit(ctx, kv.Writer{}, true), errOwn)
+			if after := must.Have(store.Get(ctx, key))(t); after.Revision != before.Revision {
+				t.Errorf("the record %+v became %+v", before, after)
+			}
 		})
 	}
 }

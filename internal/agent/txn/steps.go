@@ -30,8 +30,8 @@ type Op struct {
 	place  int // in branch.keys
 	before chan struct{}
 	done   chan struct{}
-	// swaps is set if it writes its record once, and no other key.
-	swaps bool
+	// swaps is set if it writes its record once, and no other key. FirstWrite is set if a call may overtake it.
+	swaps, firstWrite bool
 	// Found is the record to which its first step has lost, as a rider. It is a guess.
 	Found kv.Record
 }
@@ -60,6 +60,9 @@ func (s *Scope) Start(by kv.Writer, key kv.Key, run func(*Op) error) error {
 func (op *Op) complete(run func(*Op) error) {
 	GrowStack(0)
 	err := op.run(run)
+	if err != nil && op.firstWrite {
+		op.rewrite()
+	}
 	op.finish(false, err)
 	if err != nil {
 		op.scope.send() // It may have taken no step.
@@ -181,7 +184,8 @@ func (op *Op) queue(awaited bool) error {
 		return s.broken
 	}
 	k := &s.keys[op.place]
-	k.firstWrite = op.swaps && !s.called && !k.locked && k.last == nil
+	op.firstWrite = op.swaps && !s.called && s.remoteCalls == 0 && !k.locked && k.last == nil
+	k.firstWrite = op.firstWrite
 	op.before, op.done = k.last, make(chan struct{})
 	k.last = op.done
 	if awaited {
@@ -215,6 +219,9 @@ func (op *Op) finish(awaited bool, failure error) {
 	}
 	if failure != nil {
 		s.fail(failure)
+	}
+	if failure != nil && op.firstWrite && s.broken != nil && s.remoteCalls > 0 {
+		go func() { _ = s.Abort(failure) }() // A method may be waiting for the write.
 	}
 	if k := &s.keys[op.place]; k.last == op.done {
 		k.last = nil

@@ -62,6 +62,8 @@ type branch struct {
 	begun bool
 	keys  []usedKey
 	bytes int
+	// remoteCalls counts the scopes that have departed and not ended. Their writes have yet to be reported.
+	remoteCalls int
 	// unsent are the writes that wait for a step to carry them, until overdue.
 	unsent  []unsentWrite
 	overdue *time.Timer
@@ -82,8 +84,8 @@ type Scope struct {
 	running int
 	wrote   bool
 	// failed is the first reason why the transaction's writes must not be applied.
-	failed error
-	ended  bool
+	failed          error
+	departed, ended bool
 }
 
 // Key is the context key of a *Scope, which is nil outside a transaction.
@@ -130,6 +132,9 @@ func (s *Scope) Leave(err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.parent.running--
+	if s.departed {
+		s.remoteCalls--
+	}
 	switch {
 	case isUnknown:
 		s.breakOff(aborted(err))

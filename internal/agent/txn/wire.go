@@ -20,7 +20,7 @@ func (s *Scope) Depart(ctx context.Context, by kv.Writer) ([]byte, error) {
 	if err := s.begin(ctx, by); err != nil {
 		return nil, err
 	}
-	underWay := s.keysUnderWay()
+	underWay := s.noteDeparture()
 	if err := s.await(ctx, false); err != nil {
 		return nil, err
 	}
