@@ -31,6 +31,9 @@ type hello struct {
 	Release release.Number
 	// Lane offers datagrams. The server accepts with an offer of its own, as its reply.
 	Lane []byte `cbor:",omitempty"`
+	// RoundTrip is what the client has measured. The server cannot, since the client acknowledges
+	// each step only with the next. A client of v0.6.0 gives none, and acknowledges at once.
+	RoundTrip time.Duration `cbor:",omitempty"`
 }
 
 // Release returns the release of Placewell that the server runs.
@@ -154,9 +157,10 @@ func (d *Dialer) greet(s *socket, target Target, offer []byte) (_ *frameReader, 
 		// This must not match pki.ErrRevoked, which tells a caller that its own certificate is revoked.
 		return nil, nil, errors.New(err.Error())
 	}
+	s.roundTrip, _ = s.path()
 	greeting, err := encoding.Marshal(hello{
 		Protocol: protocol, Service: target.Service, Version: target.Version, Incarnation: target.Incarnation,
-		Member: target.member, Group: target.Group, Release: release.Current, Lane: offer,
+		Member: target.member, Group: target.Group, Release: release.Current, Lane: offer, RoundTrip: s.roundTrip,
 	})
 	if err != nil {
 		return nil, nil, err

@@ -1,6 +1,8 @@
 package rpc
 
 import (
+	"maps"
+	"slices"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -43,4 +45,21 @@ func BenchmarkOpen(b *testing.B) {
 		segments += open()
 	}
 	b.ReportMetric(float64(segments)/float64(b.N), "segments/op")
+}
+
+// A server's own samples include the client's cryptography, which on a short link is many times the round trip.
+func TestAServerTakesItsLinkForNoLongerThanItsClientDoes(t *testing.T) {
+	t.Parallel()
+	server := newServer(t, echo)
+	address, authority := listen(server, "tcp")
+	dialer := Dialer{Credential: must.Get(authority.Issue(pki.Node, "client"))}
+	conn := must.Have(dialer.Dial(t.Context(), address, testTarget))(t)
+	defer conn.Close()
+	must.Have(conn.Call(t.Context(), 1, nil, nil))(t)
+	server.mu.Lock()
+	defer server.mu.Unlock()
+	served := slices.Collect(maps.Values(server.conns))[0]
+	if served.out.roundTrip > conn.out.roundTrip {
+		t.Errorf("the round trip is %v to the server, and %v to the client", served.out.roundTrip, conn.out.roundTrip)
+	}
 }

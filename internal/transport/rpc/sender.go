@@ -63,7 +63,7 @@ type sender struct {
 
 func newSender(s *socket) *sender {
 	out := &sender{socket: s}
-	out.roundTrip, _ = s.path()
+	out.roundTrip = s.roundTrip
 	if s.lane != nil && s.release >= release.Current {
 		out.shares = s.lane.peer
 	}

@@ -29,6 +29,8 @@ type socket struct {
 	lane    *lane           // nil unless both ends have a port for datagrams
 	sealed  uint64          // how many bytes of frames it has encrypted
 	release release.Number  // the peer's, after the greeting
+	// roundTrip is that of the handshake, after the greeting.
+	roundTrip time.Duration
 	// incarnation is the one that the client has demanded of the server.
 	incarnation uint64
 	// guardedBy closes the socket if its peer is revoked.

@@ -43,7 +43,8 @@ func (s *Server) welcome(ctx context.Context, sock *socket) (Peer, *frameReader,
 	if err := sock.SetDeadline(time.Time{}); err != nil {
 		return peer, nil, binding{}, err
 	}
-	sock.release = asked.Release
+	measured, _ := sock.path()
+	sock.release, sock.roundTrip = asked.Release, cmp.Or(asked.RoundTrip, measured)
 	if peer.Role != "" {
 		newLane(s.Datagrams, sock).join(asked.Lane, false)
 	}
