@@ -72,6 +72,9 @@ func (q *claimRecipient) Receive(uint64) {
 	}
 }
 
+// lastLookTimeout bounds the search for a stored answer, once a process has given none.
+const lastLookTimeout = time.Second
+
 // claim is Ledger.Claim, but the request may have been forwarded by the time that it returns.
 func (id *identity) claim(ctx context.Context, key kv.Key, fingerprint ledger.Fingerprint, timeout time.Duration) (*ledger.Attempt, ledger.Verdict, error) {
 	book := id.gateway.ledger
@@ -84,6 +87,9 @@ func (id *identity) claim(ctx context.Context, key kv.Key, fingerprint ledger.Fi
 	}
 	if id.overlap.err != nil && id.stream == nil {
 		// The process was lost, perhaps while it waited for a claim that had no hope.
+		// That may have taken all of the request's time, as may a pause of this node.
+		ctx, cancel := context.WithTimeout(context.Background(), lastLookTimeout)
+		defer cancel()
 		found, err := book.Look(ctx, key, fingerprint)
 		if err == nil && (found.Standing == ledger.Answered || found.Standing == ledger.Mismatch) {
 			id.overlap.forwarded = false

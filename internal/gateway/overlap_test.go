@@ -206,6 +206,29 @@ func TestLosingTheProcessOfAnOverlappedRequestLeavesItsKeyToBeSettled(t *testing
 	})
 }
 
+// stalledStore holds up the process that uses it.
+type stalledStore struct {
+	*postingStore
+	stall time.Duration
+}
+
+func (s stalledStore) Inbox() *kv.Inbox {
+	time.Sleep(s.stall)
+	return s.postingStore.Inbox()
+}
+
+func TestARepeatThatTimesOutAtItsProcessGetsTheStoredAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout = 4 * kv.ReceiptTimeout
+		r := newOverlapRig(t, booked)
+		r.versions[1].entries[1].Timeout = timeout
+		r.mustBook("k", "booked")
+		r.ofGateway.fate, r.processStore = postLost, stalledStore{r.ofProcess, 2 * timeout}
+		r.mustBook("k", "booked")
+		r.expectRuns(1)
+	})
+}
+
 func TestAGatewayStopsOverlappingWhileThatFails(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newOverlapRig(t, booked)
