@@ -57,8 +57,7 @@ seeds, and catches three sabotaged builds. All of this is the author's own check
 
 ## Left undone
 
-- The judge does not watch tasks, so a release whose tasks all fail is not rolled back. Counting successes as a signal was rejected, because their rate falls whenever a backlog ends.
-- A process hears of a cut from its node. In the moment between, it may start a task that its own or an older version sent. It never starts one of a later version.
+- The judge sees [only tasks that all fail](bugs/judge-ignored-tasks.md). Counting successes as a signal was rejected, because their rate falls whenever a backlog ends.
 - Waiting tasks stay with their slot, so a new shard gets only new tasks.
 - PostgreSQL's rate and the rate of atomic tasks were not measured.
 - Tasks replaced no mechanism. A `Job` runs without end, and expiry and sweeps must work without the program's help.

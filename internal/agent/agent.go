@@ -56,6 +56,8 @@ type Config struct {
 	Yield bool
 	// PaceHeap is for host.Config.
 	PaceHeap func(ctx context.Context, bytes int64)
+	// Admit is control.Admit. It is nil where there is only one version.
+	Admit func(context.Context) (control.Version, error)
 	// Changed is called when Status may have changed. It must not block.
 	Changed func()
 }
@@ -83,6 +85,7 @@ type Agent struct {
 	lease    processLease
 	notices  notice.Board
 	signals  signals
+	runners  taskRunners
 
 	recursions recursions
 	// jobs maps the *heartbeat of each job that runs to the notice.Subject that names it.
@@ -204,6 +207,7 @@ func (a *Agent) Stop() {
 // Status returns what the agent knows of its process's status.
 func (a *Agent) Status() control.ProcessStatus {
 	status := a.moduleStatus()
+	status.Attempting = a.runners.oldest()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for d, state := range a.assignments {

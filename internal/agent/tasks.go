@@ -3,14 +3,18 @@ package agent
 import (
 	"context"
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/placewell/placewell/internal/agent/decl"
 	"github.com/placewell/placewell/internal/agent/host"
 	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/agent/task"
+	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/store/queue"
 )
 
@@ -32,6 +36,7 @@ func RunTasks(ctx context.Context, kind *task.Kind, method *decl.Method) {
 	f := frameOf(ctx)
 	a, e := f.scope.agent, f.versionState()
 	m := a.bound(method)
+	failures := &taskFailures{board: &a.notices, subject: notice.Subject{Kind: notice.TaskFailing, Module: a.moduleName(m.module), Job: kind.Name}}
 	runner := &task.Runner{
 		Kind: kind, Store: a.config.Store, Session: a.session, Version: e.version, Log: Logger(f), Driver: a.config.TaskDriver,
 		Replicas: func() int {
@@ -40,9 +45,57 @@ func RunTasks(ctx context.Context, kind *task.Kind, method *decl.Method) {
 			}
 			return 1
 		},
-		Attempt: func(ctx context.Context, t *queue.Task) (bool, error) { return a.attemptTask(ctx, e, m, kind, t) },
+		Admit: a.config.Admit,
+		Attempt: func(ctx context.Context, t *queue.Task) (bool, error) {
+			started, err := a.attemptTask(ctx, e, m, kind, t)
+			if started {
+				failures.note(t, err)
+			}
+			return started, err
+		},
 	}
+	a.runners.add(e.version)
+	a.config.Changed()
+	defer a.config.Changed()
+	defer a.runners.remove(e.version)
 	runner.Run(ctx)
+}
+
+// AwaitAttempts returns once the last attempt at a task has ended. It is for after Drain.
+func (a *Agent) AwaitAttempts() {
+	for ended := a.runners.ended.Next(); a.runners.oldest() != 0; ended = a.runners.ended.Next() {
+		<-ended
+	}
+}
+
+// taskRunners has the version of each runner. No gateway counts their attempts, so whoever waits for requests must also wait for these.
+type taskRunners struct {
+	mu       sync.Mutex
+	versions []control.Version
+	ended    sleep.Bell
+}
+
+func (r *taskRunners) add(version control.Version) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.versions = append(r.versions, version)
+}
+
+func (r *taskRunners) remove(version control.Version) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	i := slices.Index(r.versions, version)
+	r.versions = slices.Delete(r.versions, i, i+1)
+	r.ended.Ring()
+}
+
+func (r *taskRunners) oldest() control.Version {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.versions) == 0 {
+		return 0
+	}
+	return slices.Min(r.versions)
 }
 
 func (a *Agent) attemptTask(ctx context.Context, e *versionState, m *method, kind *task.Kind, t *queue.Task) (started bool, _ error) {

@@ -37,12 +37,12 @@ func (r *leaderState) checkExempt(names []string, program control.Program) error
 	}
 	for _, name := range names {
 		kind, rest, _ := strings.Cut(name, ":")
-		known := rest != "" && (kind == "signal" || kind == "job") ||
+		known := rest != "" && (kind == "signal" || kind == "job" || kind == "task") ||
 			kind == "background" && slices.ContainsFunc(program.Modules, func(m control.Module) bool { return m.Name == rest }) ||
 			slices.ContainsFunc(routes, func(route control.Route) bool { return judge.SameRoute(route.Pattern, name) })
 		if !known || len(name) > maxNote {
 			return fmt.Errorf("cannot expect a change in %.100q: give the whole pattern of a route of this version or of the one that serves, "+
-				"or signal:NAME, job:NAME or background:MODULE", name)
+				"or signal:NAME, job:NAME, task:NAME or background:MODULE", name)
 		}
 	}
 	return nil
@@ -90,23 +90,26 @@ func observeFleet(nodes []fleet.Node, older control.Version, watched *control.Re
 	return seen
 }
 
-// observeTasks adds up the processes' notices of restarts, under the old version and the new. Background work
-// counts by its median replica, so that neither one sick machine nor one failure on each of many is a fault.
+// observeTasks adds up the processes' notices of failures, under the old version and the new. Background work and
+// a kind of task count by their median replica, so that neither one sick machine nor one failure on each of many is a fault.
 func observeTasks(before, now []notice.Notice, replicas map[string]int) (tasks []judge.Task) {
 	nameOf := func(n notice.Notice) string {
-		if n.Job != "" {
+		switch {
+		case n.Kind == notice.TaskFailing:
+			return "task:" + n.Job
+		case n.Job != "":
 			return "job:" + n.Job
 		}
 		return "background:" + n.Module
 	}
 	for _, n := range before {
-		if n.Restart() && time.Since(n.Since) < failedLately {
+		if n.CountsFailures() && time.Since(n.Since) < failedLately {
 			tasks = append(tasks, judge.Task{Name: nameOf(n), Usual: true})
 		}
 	}
 	byTask := map[string][]notice.Notice{}
 	for _, n := range now {
-		if n.Restart() {
+		if n.CountsFailures() {
 			byTask[nameOf(n)] = append(byTask[nameOf(n)], n)
 		}
 	}
@@ -114,7 +117,7 @@ func observeTasks(before, now []notice.Notice, replicas map[string]int) (tasks [
 		slices.SortFunc(restarts, func(a, b notice.Notice) int { return cmp.Compare(b.Times, a.Times) })
 		task := judge.Task{Name: name, Cause: restarts[0].Text}
 		for i, n := range restarts {
-			if n.Job != "" || i == replicas[n.Module]/2 {
+			if strings.HasPrefix(name, "job:") || i == replicas[n.Module]/2 {
 				task.Failures += int(n.Times)
 			}
 		}

@@ -123,7 +123,8 @@ func (n *node) status() control.Status {
 	notices, disconnected := n.notices.List(), false
 	for i := range status.Versions {
 		v := &status.Versions[i]
-		v.Drained, v.MaxHold = n.gateway.Drained(v.Version), n.gateway.MaxHold(v.Version)
+		v.Drained = n.gateway.Drained(v.Version) && !n.supervisor.Attempting(v.Version)
+		v.MaxHold = n.gateway.MaxHold(v.Version)
 		var silent []string
 		if router := n.routers[v.Version]; router != nil {
 			v.Connected, silent = router.Connected(), router.Silent()
@@ -132,7 +133,7 @@ func (n *node) status() control.Status {
 			p := &v.Processes[j]
 			silent, notices = slices.Concat(silent, p.Silent), append(notices, p.Notices...)
 			// The leader must know whose work keeps failing, which the machine's notices do not say.
-			p.Silent, p.Notices = nil, slices.DeleteFunc(slices.Clone(p.Notices), func(n notice.Notice) bool { return !n.Restart() })
+			p.Silent, p.Notices = nil, slices.DeleteFunc(slices.Clone(p.Notices), func(n notice.Notice) bool { return !n.CountsFailures() })
 		}
 		// The peers of a version that takes no requests may be paused or have exited, which says nothing of their machines.
 		if stage := n.orders.Find(v.Version).Stage; stage > control.Starting && stage < control.Standby {

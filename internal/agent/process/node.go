@@ -179,6 +179,9 @@ func join(ctx context.Context, node *rpc.Conn, program *decl.Program, datagrams 
 	m.agent = agent.New(agent.Config{
 		Program: program, Settings: values, Version: release.Version, Machine: setup.Machine,
 		Store: m.store, Router: m.router, Failures: m.failures, Yield: true, PaceHeap: m.paceHeap, Changed: m.touch,
+		Admit: func(ctx context.Context) (control.Version, error) {
+			return control.Admit.Call(ctx, node, control.None{})
+		},
 	})
 	m.watchdog = m.agent.NewWatchdog(m.router)
 	m.growth.Calls = m.watchdog.LiveCalls
@@ -313,6 +316,7 @@ func (m *member) stop() error {
 	sick := m.watchdog.Sick() != nil
 	<-unlessLeaked(sick, m.watchdog.OnlyLeakedCalls, func() {
 		_ = m.server.Shutdown(context.Background()) // it fails only if its ctx ends
+		m.agent.AwaitAttempts()
 	})
 	closed := unlessLeaked(sick, m.watchdog.OnlyLeakyModules, func() {
 		m.sendProfile()

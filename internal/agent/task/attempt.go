@@ -65,7 +65,7 @@ func (a *attempt) decide(serving context.Context) (next *queue.Task, refused boo
 		return a.moved(queue.Held, 0), false
 	case serving.Err() != nil, time.Now().After(a.startBy):
 		return a.moved(queue.Waiting, 0), false
-	case a.task.Version > a.Version && !restored: // This process has yet to hear of a cut.
+	case a.task.Version > a.Version && !restored: // A cut came between the admission and the claim.
 		return a.moved(queue.Waiting, 0), true
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), a.Timeout)

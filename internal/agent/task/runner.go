@@ -51,6 +51,8 @@ type Runner struct {
 	Log     *slog.Logger
 	// Replicas returns how many runners the kind has.
 	Replicas func() int
+	// Admit returns the version that a request would get now, or 0. It is nil where there is only one.
+	Admit func(context.Context) (uint64, error)
 	// Attempt runs a task's function once. If it did not start that, its error says why.
 	Attempt func(context.Context, *queue.Task) (started bool, err error)
 	// Driver is nil outside a test.
@@ -128,7 +130,8 @@ func (r *Runner) claimDue(ctx context.Context, probe int, state queue.State) {
 // They are read beside the next claim, and each then gets an attempt like the given one.
 func (r *Runner) claim(ctx context.Context, due queue.Task, like attempt) (more bool) {
 	places := r.takePlaces(ctx)
-	if places == 0 {
+	if places == 0 || !r.admitted(ctx) {
+		r.freePlaces(places)
 		return false
 	}
 	r.Driver.begin()
@@ -141,9 +144,7 @@ func (r *Runner) claim(ctx context.Context, due queue.Task, like attempt) (more 
 	r.start(func() {
 		tasks, err := claim.Read(context.WithoutCancel(ctx), r.Store)
 		r.report(err)
-		for range places - len(tasks) {
-			<-r.places
-		}
+		r.freePlaces(places - len(tasks))
 		for _, t := range tasks {
 			a := like
 			a.task = t
@@ -151,6 +152,16 @@ func (r *Runner) claim(ctx context.Context, due queue.Task, like attempt) (more 
 		}
 	})
 	return claim.More
+}
+
+// admitted pins what is due by now to the runner's version, as a gateway pins the requests that have arrived. A process hears
+// of a cut only after it, and its node may agree to an earlier one at any time, so nothing that it has been told before will do.
+func (r *Runner) admitted(ctx context.Context) bool {
+	if r.Admit == nil {
+		return true
+	}
+	version, err := r.Admit(ctx)
+	return err == nil && version == r.Version
 }
 
 // start runs work that holds claimed tasks, for which both Run and a test's driver wait.
@@ -177,6 +188,12 @@ func (r *Runner) takePlaces(ctx context.Context) (taken int) {
 		}
 	}
 	return taken
+}
+
+func (r *Runner) freePlaces(n int) {
+	for range n {
+		<-r.places
+	}
 }
 
 // isResumed remembers a yes, since no version outlasts a generation of the store.

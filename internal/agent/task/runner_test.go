@@ -25,6 +25,8 @@ type fleet struct {
 	kv.Store
 	kind  Kind
 	reads atomic.Int64
+	// cutTo is a version that has been cut to, though no runner has heard of that.
+	cutTo atomic.Uint64
 
 	mu     sync.Mutex
 	starts []string
@@ -66,6 +68,7 @@ func (f *fleet) start(replicas int, version uint64, takes time.Duration) (stop f
 		r := &Runner{
 			Kind: &f.kind, Store: f, Session: session, Version: version, Log: slog.New(slog.DiscardHandler),
 			Replicas: func() int { return replicas }, Attempt: attempt,
+			Admit: func(context.Context) (uint64, error) { return max(version, f.cutTo.Load()), nil },
 		}
 		runners.Go(func() { r.Run(ctx) })
 	}
@@ -110,6 +113,24 @@ func TestNoVersionRunsTheTaskOfALaterOne(t *testing.T) {
 		stop()
 		f.start(1, 2, 0)
 		f.expect(time.Second, "new on v2")
+	})
+}
+
+func TestAVersionThatHasNotHeardOfACutRunsNothingMore(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		f.kind.Schedule = must.Have(ParseSchedule("* * * * *", "UTC"))(f)
+		f.start(1, 1, 0)
+		f.send(1, "before")
+		f.expect(time.Second, "before on v1")
+		f.cutTo.Store(2)
+		f.expect(70*time.Second, "")
+		f.expectBacklog(queue.Backlog{})
+		f.start(1, 2, 0)
+		f.expect(time.Second, "chime-20000101T0001Z on v2")
+		for range 20 {
+			f.send(1, "after")
+			f.expect(time.Second, "after on v2")
+		}
 	})
 }
 

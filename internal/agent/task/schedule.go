@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -20,6 +21,9 @@ import (
 // scheduleSpace has a record for each schedule, with its text and the time up to which its tasks have been sent.
 // One transaction sends a task and raises that time, so every runner may try, and only one sends it.
 const scheduleSpace = "/schedules"
+
+// longestSkip is the most by which any zone sets its clocks forward for the summer.
+const longestSkip = 2 * time.Hour
 
 // A Schedule is a cron expression in a time zone.
 type Schedule struct {
@@ -65,7 +69,9 @@ func (s *Schedule) Next(t time.Time) time.Time {
 	if s.everyHour {
 		return s.times.Next(t.In(s.zone))
 	}
-	for shown := s.times.Next(s.shown(t)); !shown.IsZero(); shown = s.times.Next(shown) {
+	// Just after the clocks have gone forward, the times that they skipped are still to come.
+	from := slices.MinFunc([]time.Time{s.shown(t), s.shown(t.Add(-longestSkip)).Add(longestSkip)}, time.Time.Compare)
+	for shown := s.times.Next(from); !shown.IsZero(); shown = s.times.Next(shown) {
 		next := time.Date(shown.Year(), shown.Month(), shown.Day(), shown.Hour(), shown.Minute(), 0, 0, s.zone)
 		next = next.Add(max(shown.Sub(s.shown(next)), 0)) // A time that the clocks skip comes after the change.
 		if next.After(t) {
@@ -110,7 +116,7 @@ func (r *Runner) advanceSchedule(ctx context.Context, record kv.Record, due time
 	now, _ := r.Driver.Clock().Bounds(page.Instant)
 	w.Value = field.AppendUints(field.AppendBytes(nil, r.Schedule.text), uint64(now))
 	switch {
-	case err != nil, due.After(now.Time()):
+	case err != nil, due.After(now.Time()), !r.admitted(ctx):
 		return err
 	case due.IsZero():
 		_, _, err := r.Store.Swap(ctx, w)

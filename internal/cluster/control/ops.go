@@ -50,4 +50,6 @@ var (
 	// ResizeHeap says that the process is about to touch some bytes of new memory, or has just freed
 	// them if they are negative. The node answers when the process may go on.
 	ResizeHeap = rpc.Op[int64, None](45)
+	// Admit asks for the version to which the node's gateway would pin a request now. It is 0 if there is none.
+	Admit = rpc.Op[None, Version](48)
 )

@@ -85,7 +85,7 @@ type VersionStatus struct {
 	// Connected is set when the gateway can reach every route's module.
 	Connected bool
 	// Drained is set when the gateway will never admit to the version again and
-	// has no request in flight to it or to an older one.
+	// has no request in flight to it or to an older one. An attempt at a task counts as a request.
 	Drained bool
 	// Quiet is set when the orders ask the version to settle, and every process of it here is Quiet or cannot say.
 	Quiet bool `cbor:",omitempty"`
@@ -132,7 +132,9 @@ type ProcessStatus struct {
 	Checked bool
 	// Unadoptable says why the process cannot go on as a later version.
 	Unadoptable string `cbor:",omitempty"`
-	// Quiet is set once its tasks have ended, and the calls and writes that outlasted their requests. It looks only when asked.
+	// Attempting is the oldest version for which it runs tasks, or has an attempt to finish. It is 0 if there is none.
+	Attempting Version `cbor:",omitempty"`
+	// Quiet is set once its background work has ended, and the calls and writes that outlasted their requests. It looks only when asked.
 	Quiet bool `cbor:",omitempty"`
 	// Round is the one that Quiet answers. Stirred is set unless it has served no call since the round before began.
 	Round   uint64 `cbor:",omitempty"`

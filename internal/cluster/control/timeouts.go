@@ -6,10 +6,13 @@ import "time"
 // its modules. It is counted from when the calls that it had accepted are over.
 const CloseTimeout = 90 * time.Second
 
-// LongestTimeout returns the longest that any of the program's requests may last.
+// LongestTimeout returns the longest that any of the program's requests may last, or an attempt at one of its tasks.
 func (p *Program) LongestTimeout() (longest time.Duration) {
 	for _, route := range p.Routes {
 		longest = max(longest, route.Timeout)
+	}
+	for _, method := range p.Methods {
+		longest = max(longest, method.Timeout)
 	}
 	return longest
 }

@@ -26,6 +26,9 @@ const (
 // KeyContended is the kind of notice that names a key for which transactions queue.
 const KeyContended = "key_contended"
 
+// TaskFailing is the kind of notice that counts the times when a replica's tasks of one kind, named by Job, were all failing.
+const TaskFailing = "task_failing"
+
 // Subject identifies a notice. Only Kind is required.
 type Subject struct {
 	// Kind is a fixed word in snake case, such as "job_failing". It labels a metric.
@@ -51,8 +54,10 @@ type Notice struct {
 // Action reports whether n is an action, and not a condition.
 func (n Notice) Action() bool { return n.Times > 0 }
 
-// Restart reports whether n counts the failures of a job or of background work.
-func (n Notice) Restart() bool { return n.Kind == "job_restarted" || n.Kind == "background_restarted" }
+// CountsFailures reports whether n counts the failures of a job, of background work or of a kind of task.
+func (n Notice) CountsFailures() bool {
+	return n.Kind == "job_restarted" || n.Kind == "background_restarted" || n.Kind == TaskFailing
+}
 
 // Board holds one member's notices. It is safe for concurrent use, the zero value
 // is ready, and a nil one ignores everything.

@@ -67,7 +67,7 @@ type Watch struct {
 	Length      time.Duration
 	// Routes holds green's patterns.
 	Routes []string
-	// Exempt names what is meant to change: patterns, "signal:NAME", "job:NAME" and "background:MODULE".
+	// Exempt names what is meant to change: patterns, "signal:NAME", "job:NAME", "task:NAME" and "background:MODULE".
 	Exempt []string
 }
 

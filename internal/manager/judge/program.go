@@ -96,9 +96,9 @@ func (c *comparison) kills() finding {
 
 // Task is a job, or a module's background work, that has failed in either version.
 type Task struct {
-	// Name is "job:NAME" or "background:MODULE".
+	// Name is "job:NAME", "task:NAME" or "background:MODULE".
 	Name string
-	// Failures counts the watched version's: all of a job's, or those that most replicas of background work have had.
+	// Failures counts the watched version's: all of a job's, or those that most replicas of other work have had.
 	Failures int
 	Cause    string
 	// Usual says that it has lately failed under the version before.

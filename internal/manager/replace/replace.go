@@ -78,7 +78,7 @@ func (b backoff) next(fault Fault, now clock.Time) backoff {
 
 // Scheduler gives the turns. The zero value is ready.
 type Scheduler struct {
-	// LongestRequest is the longest timeout of the program's routes.
+	// LongestRequest is the longest timeout of the program's routes and tasks.
 	LongestRequest time.Duration
 
 	turns   map[slot]turn

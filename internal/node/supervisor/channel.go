@@ -63,6 +63,7 @@ func (s *Supervisor) openChannel(conn net.Conn, p *process, version func() contr
 		s.resizeHeap(ctx, p, bytes)
 		return control.None{}, nil
 	})
+	control.Admit.Handle(mux, s.admit)
 	failure.Send.Handle(mux, func(_ context.Context, records []failure.Record) (struct{}, error) {
 		for _, r := range records {
 			s.config.Logs.Failures.Add(r)

@@ -1,0 +1,41 @@
+package agent_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/placewell/placewell"
+	"github.com/placewell/placewell/internal/agent/decl"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/store/memory"
+)
+
+var chore = placewell.Task[int]("chores.Do")
+
+func TestAnAttemptIsAwaitedLikeARequest(t *testing.T) {
+	started, finish := make(chan struct{}), make(chan struct{})
+	run := func(*struct{}, context.Context, int) error {
+		close(started)
+		<-finish
+		return nil
+	}
+	chores := placewell.Define("chores", placewell.New[struct{}], placewell.BindTask(chore, run, placewell.Timeout(time.Hour)))
+	if got := must.Have(decl.Compile([]placewell.Module{chores}))(t).Description.LongestTimeout(); got != time.Hour {
+		t.Errorf("a process that stops is given %v", got)
+	}
+	p := start(t, memory.New(), chores)
+	p.run(stage(control.Serving), 0)
+	must.Pass(t, chore.Send(p.ctx, 1))
+	<-started
+	p.run(stage(control.Draining), 0)
+	if got := p.Status().Attempting; got != 7 {
+		t.Errorf("during the attempt, the status names version %d", got)
+	}
+	close(finish)
+	p.AwaitAttempts()
+	if got := p.Status().Attempting; got != 0 {
+		t.Errorf("after the attempt, the status names version %d", got)
+	}
+}
