@@ -12,7 +12,7 @@ import (
 // The commands await and restartable wait for as long as something is pending.
 func TestALayoutThatIsOnlyKnownIsNotAPendingMove(t *testing.T) {
 	t.Parallel()
-	c := settled(t, 40)
+	c := settled(t, 20)
 	explained := func() (text string) {
 		for _, module := range c.Release.Program.Modules {
 			text += must.Get(c.Planner.Explain(module.Name)).Pending
