@@ -11,7 +11,8 @@ A model that had not read the code followed the manual, on two cores of a shared
 - **The upgrade** took three managers, three store servers and three nodes from v0.6.0 through the ten steps. The program had a sentinel, an error type and a `state.From`. A last deploy added an Atomic
   route, a task and an index. Three clients sent keyed requests throughout, half with no credential, and retried a random earlier one after each.
   Of 9,688 answers, 9,686 were `done` and right. Two were the `mismatch` of step 5. The table counted exactly the 3,649 writes that were confirmed.
-  PostgreSQL, proxies and mapped ports were not tried.
+  A second upgrade skipped the wait of step 1. Its deploy was refused with the right advice, and accepted after the sweep. With a rollback to the build of v0.6.0, it gave 5,342 right
+  answers and four such mismatches. PostgreSQL, proxies and mapped ports were not tried.
 - **The page on containers** was tried with plain processes: adding a node, SIGTERM, a lost directory, and `remove` and `drain` with a scaler's credential. The page on your own database was only read against the others.
 
 ## What could not be acted on
