@@ -13,7 +13,7 @@ package placewelltest
 import (
 	"context"
 	"fmt"
-	"net/http/httptest"
+	"net"
 	"slices"
 	"sync"
 	"testing"
@@ -121,10 +121,14 @@ func Start(t testing.TB, layout Layout, config Config) *Program {
 	p.faults.setShares(config.Refusals, config.LostReplies)
 	p.ctx = box.Agents[0].Context(t.Context())
 
-	server := httptest.NewUnstartedServer(nil)
-	server.Config = box.Gateway.Server()
-	server.Start()
-	p.URL = server.URL
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		box.Close()
+		t.Fatal(err)
+	}
+	server := box.Gateway.Server()
+	awaitServer := serve(server, listener)
+	p.URL = "http://" + listener.Addr().String()
 
 	shifted := make(chan struct{})
 	go func() {
@@ -136,9 +140,9 @@ func Start(t testing.TB, layout Layout, config Config) *Program {
 	t.Cleanup(func() {
 		<-shifted
 		box.Drain()
-		server.CloseClientConnections()
-		box.Close()
 		server.Close()
+		box.Close()
+		awaitServer()
 	})
 	return p
 }
