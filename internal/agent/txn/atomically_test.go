@@ -265,13 +265,15 @@ func TestEveryAuditBesideTransfersFindsTheWholeSum(t *testing.T) {
 	})
 }
 
+var blobs = state.NewTable[[]byte]("blobs")
+
 func TestTheLimitsCountTheWorkOfAllModules(t *testing.T) {
-	large := slices.Repeat([]int{1 << 60}, 100_000)
+	large := make([]byte, 900_000) // Bytes are quick to encode, so the limit of size comes long before that of time.
 	inEachLayout(t, func(t *testing.T, p *placewelltest.Program) {
-		putting := func(keys int, value []int) error {
+		putting := func(keys int, value []byte) error {
 			return state.Atomically(p.Context(), func(ctx context.Context) error {
 				for key := range keys {
-					_ = call(ctx, far, func(ctx context.Context) error { return lists.Put(ctx, fmt.Sprint(keys, key), value) })
+					_ = call(ctx, far, func(ctx context.Context) error { return blobs.Put(ctx, fmt.Sprint(keys, key), value) })
 				}
 				return nil
 			})
@@ -279,7 +281,7 @@ func TestTheLimitsCountTheWorkOfAllModules(t *testing.T) {
 		wantError(t, putting(txn.MaxKeys+1, nil), state.ErrTooLarge)
 		wantError(t, putting(5, large), state.ErrTooLarge)
 		wantError(t, putting(txn.MaxKeys, nil), nil)
-		if all, _, err := lists.Scan(p.Context(), "", 1000); len(all) != txn.MaxKeys {
+		if all, _, err := blobs.Scan(p.Context(), "", 1000); len(all) != txn.MaxKeys {
 			t.Errorf("the table has %d records, %v", len(all), err)
 		}
 	})
