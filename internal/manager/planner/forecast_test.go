@@ -45,7 +45,9 @@ func TestAModuleThatFitsOnlyOneZonesMachinesIsNamed(t *testing.T) {
 // brokenForecast loses the zone that a fleet can least spare, at a multiple of the usual rate. It returns whether
 // the fleet was to survive that, and an error if it was, but requests then failed for lack of CPU.
 func brokenForecast(t *testing.T, seed uint64, rate float64, sizes ...int) (survives bool, _ error) {
-	c := serve(t, inZones(newCluster(larkspur(t), sizes[0]+sizes[1]+sizes[2], seed), sizes...), time.Minute)
+	c := warmed(t, fmt.Sprint("in zones ", sizes, seed), func() *simulate.Cluster {
+		return serve(t, inZones(newCluster(larkspur(t), sizes[0]+sizes[1]+sizes[2], seed), sizes...), time.Minute)
+	})
 	c.Rate *= rate
 	c.Run(40 * time.Second)
 	loss := c.Planner.Summary().ZoneLoss

@@ -1,6 +1,7 @@
 package planner_test
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -12,14 +13,16 @@ import (
 
 // halfBusy returns three equal zones on a dear network, at about the most load with which they can lose one.
 func halfBusy(t *testing.T, each int, seed uint64) *simulate.Cluster {
-	c := inZones(newCluster(larkspur(t), 3*each, seed), each, each, each)
-	c.Costs, c.Staggered = simulate.Packets, true
-	c.Rate *= 0.3
-	serve(t, c, 50*time.Second)
-	c.Rate = 0.5 * float64(3*each) * 1e6 / c.Last.CPU
-	c.Run(90 * time.Second)
-	c.Planner.TakeNotes()
-	return c
+	return warmed(t, fmt.Sprint("half busy ", each, seed), func() *simulate.Cluster {
+		c := inZones(newCluster(larkspur(t), 3*each, seed), each, each, each)
+		c.Costs, c.Staggered = simulate.Packets, true
+		c.Rate *= 0.3
+		serve(t, c, 50*time.Second)
+		c.Rate = 0.5 * float64(3*each) * 1e6 / c.Last.CPU
+		c.Run(90 * time.Second)
+		c.Planner.TakeNotes()
+		return c
+	})
 }
 
 func wantNoMoves(t *testing.T, c *simulate.Cluster, during func()) {

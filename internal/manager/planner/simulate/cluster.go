@@ -89,7 +89,8 @@ type Machine struct {
 	// share its work so that they are equally busy, as the manager's weights have them do.
 	Speed float64
 
-	replicas map[int]*replica
+	// replicas is by module, and has nil for those that the machine does not hold.
+	replicas []*replica
 	// startCPU is the seconds that starting its modules will still take, starting those
 	// that it took in this second, and backlog those of work that it has not kept up with.
 	startCPU, starting, backlog, busy float64
@@ -119,7 +120,7 @@ func New(w *workload.Workload, machines int, seed uint64) *Cluster {
 
 // AddMachine adds an empty machine.
 func (c *Cluster) AddMachine() *Machine {
-	m := &Machine{Speed: 1, replicas: map[int]*replica{}}
+	m := &Machine{Speed: 1, replicas: make([]*replica, len(c.Workload.Modules))}
 	m.Name, m.Cores, m.ModuleMemory =
 		fmt.Sprintf("m%04d", len(c.Machines)), float64(c.Workload.Machine.Cores), bytes(c.Workload.Machine.ModuleMemoryMiB)
 	c.Machines = append(c.Machines, m)
@@ -151,7 +152,7 @@ func (c *Cluster) Deploy(w *workload.Workload, inherited *planner.State) {
 	}
 	c.Workload, c.Release, c.Planner, c.ReadyAt, c.Plan = w, release, planner.New(release, inherited), 0, control.Plan{}
 	for _, m := range c.Machines {
-		m.Crash()
+		m.replicas, m.Processes = make([]*replica, len(w.Modules)), nil
 	}
 }
 
@@ -236,7 +237,7 @@ func (c *Cluster) violate(format string, args ...any) {
 
 // obey starts and stops m's modules to match the plan, and updates its status.
 func (c *Cluster) obey(m *Machine) {
-	ordered := map[int]bool{}
+	ordered := make([]bool, len(m.replicas))
 	for _, slot := range c.Plan.Slots[m.Name] {
 		for _, module := range slot.Modules {
 			ordered[module] = true
@@ -248,18 +249,18 @@ func (c *Cluster) obey(m *Machine) {
 		}
 	}
 	m.Processes = nil
-	for module, spec := range c.Workload.Modules {
-		r := m.replicas[module]
+	for module, r := range m.replicas {
 		if r == nil {
 			continue
 		}
+		spec := c.Workload.Modules[module]
 		if !ordered[module] && r.goneAt == 0 {
 			if r.goneAt = max(c.Now, r.readyAt).Add(stopTime); r.routedAt != 0 && c.Now.Sub(r.routedAt) < routingLag {
 				c.violate("%s stopped %s while callers could still send to it", m.Name, spec.Name)
 			}
 		}
 		if r.goneAt != 0 && c.Now >= r.goneAt {
-			delete(m.replicas, module)
+			m.replicas[module] = nil
 			continue
 		}
 		at := slices.IndexFunc(m.Processes, func(p control.ProcessStatus) bool { return p.Slot == r.slot })
@@ -298,8 +299,12 @@ func (c *Cluster) check() {
 	declared := c.Release.Program.Modules
 	copies, served := make([]int, len(declared)), make([]bool, len(declared))
 	for _, m := range c.Machines {
-		var memory int64
-		for module := range m.replicas {
+		var held, memory int64
+		for module, r := range m.replicas {
+			if r == nil {
+				continue
+			}
+			held++
 			memory += bytes(c.Workload.Modules[module].MemoryMiB)
 			if !m.Down {
 				copies[module]++
@@ -308,7 +313,7 @@ func (c *Cluster) check() {
 				c.violate("%s runs %s without its label", m.Name, declared[module].Name)
 			}
 		}
-		if memory > m.ModuleMemory && len(m.replicas) > 1 && len(c.Machines) > 1 {
+		if memory > m.ModuleMemory && held > 1 && len(c.Machines) > 1 {
 			c.violate("%s holds %d MiB", m.Name, memory>>20)
 		}
 		for _, slot := range c.Plan.Slots[m.Name] {
