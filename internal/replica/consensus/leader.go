@@ -80,6 +80,7 @@ func (c *Core) Resign() bool {
 
 // HandOver makes a leader hand over to the member at address. Unlike Resign it is a matter of
 // choice, so it is refused unless that member can take over at once, and it is tried only once.
+// This replica stays to vote, so a lead can leave a starved host while a zone is down.
 func (c *Core) HandOver(address string) error {
 	e, seat := &c.election, uint64(slices.Index(c.addresses, address)+1)
 	switch {
@@ -89,7 +90,7 @@ func (c *Core) HandOver(address string) error {
 		return outcome.Refused("%s is not one of the followers", address)
 	case !c.present(seat, recentTicks) || !c.peers[seat].is(isTrusted|isFit) || c.progress()[seat].Match+nearEntries < c.last.Index:
 		return outcome.Refused("%s is not ready to lead", address)
-	case c.successor() == raft.None:
+	case c.votingFollowers()+1 < c.majority():
 		return outcome.Refused("too few followers are up to elect %s", address)
 	case c.yieldedLately():
 		return outcome.Refused("another hand-over has just been tried")
@@ -112,20 +113,29 @@ func (c *Core) startYield() {
 	}
 }
 
+func (c *Core) couldVote(seat uint64) bool {
+	return c.present(seat, recentTicks) && c.peers[seat].is(isTrusted)
+}
+
+func (c *Core) votingFollowers() (count int) {
+	for seat := range c.others() {
+		if c.couldVote(seat) {
+			count++
+		}
+	}
+	return count
+}
+
 // successor returns the fit follower that has the longest log, if the
 // followers could elect it alone. A leader with a bad disk is better than none, and than
 // another like it; but one that resigns will take an unfit successor.
 func (c *Core) successor() uint64 {
-	best, voters, progress := raft.None, 0, c.progress()
+	best, voters, progress := raft.None, c.votingFollowers(), c.progress()
 	if c.disk.trouble != "" && c.disk.trouble != DiskStalled {
 		voters++ // It can still vote, and a member that needs a copy can get none from damaged files.
 	}
 	for seat, p := range c.others() {
-		if !c.present(seat, recentTicks) || !p.is(isTrusted) {
-			continue
-		}
-		voters++
-		if !p.is(isFit) && c.now >= c.election.resignUntil {
+		if !c.couldVote(seat) || !p.is(isFit) && c.now >= c.election.resignUntil {
 			continue
 		}
 		if best == raft.None || cmp.Or(

@@ -129,3 +129,21 @@ func TestAHandOverGoesToTheChosenFollowerOrIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestABareMajorityCanHandOver(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(40) {
+		w, leader := settled(seed, 3+2*int(seed%2))
+		after := func(n int) *node { return w.nodes[(leader.id+n)%len(w.nodes)] }
+		for n := range len(w.nodes) / 2 {
+			w.isolate(after(2+n), true)
+		}
+		w.run(second)
+		heir, term := after(1), leader.core.hard.Term
+		var err error
+		leader.input(leader.core, func() { err = leader.core.HandOver(heir.address) })
+		if w.run(100); err != nil || !heir.leads() || heir.core.hard.Term != term+1 {
+			t.Fatalf("seed %d: after 100 ms the term went from %d to %d, and the heir leads: %v (%v)", seed, term, heir.core.hard.Term, heir.leads(), err)
+		}
+	}
+}
