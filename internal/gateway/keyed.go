@@ -116,11 +116,15 @@ func (q *request) toStore(err error) []byte {
 	return q.stream.whole(&q.reply.Answer)
 }
 
-// replay answers a request whose key another attempt has used.
+// replay answers a request whose key another attempt has used, or whose own process stored the answer but did not reply.
 func (q *request) replay(found hop) {
 	verdict := found.verdict
 	if !q.gateway.leased(q.version) {
-		q.tell(errNoRight)
+		problem := errNoRight
+		if q.overlap.forwarded {
+			problem = errUnknown
+		}
+		q.tell(problem)
 		return
 	}
 	if verdict.Version != 0 {

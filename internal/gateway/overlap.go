@@ -92,7 +92,7 @@ func (id *identity) claim(ctx context.Context, key kv.Key, fingerprint ledger.Fi
 		defer cancel()
 		found, err := book.Look(ctx, key, fingerprint)
 		if err == nil && (found.Standing == ledger.Answered || found.Standing == ledger.Mismatch) {
-			id.overlap.forwarded = false
+			id.overlap.forwarded = attempt.Wrote(found)
 			return nil, found, nil
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/relay"
@@ -225,6 +226,30 @@ func TestARepeatThatTimesOutAtItsProcessGetsTheStoredAnswer(t *testing.T) {
 		r.mustBook("k", "booked")
 		r.ofGateway.fate, r.processStore = postLost, stalledStore{r.ofProcess, 2 * timeout}
 		r.mustBook("k", "booked")
+		r.expectRuns(1)
+	})
+}
+
+// lastPostStore calls after once its process has posted a write.
+type lastPostStore struct {
+	*postingStore
+	after func()
+}
+
+func (s lastPostStore) Post(w kv.Write, leader kv.Leader, p kv.Posting) bool {
+	defer s.after()
+	return s.postingStore.Post(w, leader, p)
+}
+
+func TestARequestThatRanIsNotRefusedWhenItsReplyAndTheLeaseAreLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newOverlapRig(t, booked)
+		r.processStore = lastPostStore{r.ofProcess, func() {
+			time.Sleep(kv.ReceiptTimeout)
+			r.SetRights(lease.Rights{})
+			r.versions[1].router.(twice).conn.Close()
+		}}
+		r.expect(r.book("k"), http.StatusGatewayTimeout, "unknown")
 		r.expectRuns(1)
 	})
 }

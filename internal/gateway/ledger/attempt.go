@@ -48,6 +48,9 @@ func newAttempt(key kv.Key, fingerprint Fingerprint, id uint64, limit time.Durat
 // Require replaces the fingerprint that is stored with the answer.
 func (a *Attempt) Require(fingerprint Fingerprint) { a.goal.fingerprint = fingerprint }
 
+// Wrote reports whether a verdict is of the attempt's own record.
+func (a *Attempt) Wrote(v Verdict) bool { return v.found.attempt == a.goal.attempt }
+
 // settle turns a claim that was won to storing its answer.
 func (a *Attempt) settle(version uint64, answer []byte, links ...Digest) {
 	a.goal.state, a.goal.number, a.reached = settled, version, false
