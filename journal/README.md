@@ -21,6 +21,8 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [pruning](pruning.md) | What each replacement of the standard library earns |
 | [roofline](roofline.md) | What a request must cost on a one-core machine, and what is left to gain |
 | [least-path](least-path.md) | The least that a request, a call and a write need, and what each layer earns |
+| [request-account](request-account.md) | A request's CPU and packets by purpose, beside the floor's |
+| [single-processor](single-processor.md) | Why a process with light work keeps one processor |
 | [rollout-phases](rollout-phases.md) | What each phase of a rollout costs |
 | [idle-class](idle-class.md) | A rollout in the kernel's idle class, and its cost on a large fleet |
 | [zone-placement](zone-placement.md) | Keeping calls in their zone |
@@ -47,6 +49,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [ledger](ledger.md) | Running an idempotency key once, in two writes |
 | [overlapped-claims](overlapped-claims.md) | Writing a key's claim and answer during the request's hops |
 | [overload-connections](overload-connections.md) | Stopping a storm of connections, and shedding at the proxy |
+| [overload-handshakes](overload-handshakes.md) | Where a storm's CPU goes, handshakes as its signal, and turns for TLS |
 | [load-balancer](load-balancer.md) | Keeping HAProxy to the plan, and entering at a key's owner |
 | [express-lane](express-lane.md) | Plain HTTP/1.1 without net/http, and handing it the rest |
 | [gateway-cost](gateway-cost.md) | What a request touches in its gateway on real machines, and how much of that could go |
