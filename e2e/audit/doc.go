@@ -32,7 +32,8 @@
 //
 // No request may fail when datagrams are lost, repeated or damaged, or when the MTU falls.
 //
-// Transactions and counters have an application and a checker of their own, in package bank.
+// Transactions and counters have an application and a checker of their own, in package bank. Those of
+// tasks are in package later.
 //
 // Another application, the site, has a cache, a consumer, uploads and redirects, and can be
 // broken by a setting. Its tests judge each answer as it comes:

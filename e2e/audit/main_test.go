@@ -103,8 +103,10 @@ func build(dir string) error {
 			return run("go", "build", modfile, "-buildvcs=false", "-ldflags", "-s -X main.build="+name, "-o", filepath.Join(dir, name), "./site")
 		})
 	}
-	builds.Go(func() error {
-		return run("go", "build", modfile, "-buildvcs=false", "-ldflags", "-s", "-o", filepath.Join(dir, "bank"), "./bank/program")
-	})
+	for _, name := range []string{"bank", "later"} {
+		builds.Go(func() error {
+			return run("go", "build", modfile, "-buildvcs=false", "-ldflags", "-s", "-o", filepath.Join(dir, name), "./"+name+"/program")
+		})
+	}
 	return builds.Wait()
 }

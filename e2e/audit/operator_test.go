@@ -52,12 +52,15 @@ type rollout struct {
 
 type server struct{ State string }
 
+type backlog struct{ Waiting, Due, Running, Held int }
+
 type status struct {
 	Servers  []server
 	Managers []replica
 	Shards   [][]replica
 	Machines []machine
 	Rollouts []rollout
+	Tasks    []backlog
 }
 
 // status is empty as far as the cluster cannot give it.

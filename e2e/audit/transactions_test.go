@@ -71,9 +71,9 @@ func (b *banking) during(how string, shard int, command ...string) {
 }
 
 // signalProcesses signals the program's processes on a machine, and not its node.
-func (b *banking) signalProcesses(m *local.Member, s syscall.Signal) {
+func (r *rig) signalProcesses(m *local.Member, s syscall.Signal) {
 	signalled := 0
-	for _, thread := range must.Have(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", m.PID())))(b.t) {
+	for _, thread := range must.Have(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", m.PID())))(r.t) {
 		children, _ := os.ReadFile(thread) // The thread may have ended.
 		for pid := range strings.FieldsSeq(string(children)) {
 			if child, ok := m.Child(must.Get(strconv.Atoi(pid))); ok && child.Signal(s) == nil {
@@ -81,9 +81,9 @@ func (b *banking) signalProcesses(m *local.Member, s syscall.Signal) {
 			}
 		}
 	}
-	b.logf("%d processes of %s: %v", signalled, m.Name, s)
+	r.logf("%d processes of %s: %v", signalled, m.Name, s)
 	if signalled == 0 && s != syscall.SIGCONT {
-		b.t.Errorf("%s had no process to strike", m.Name)
+		r.t.Errorf("%s had no process to strike", m.Name)
 	}
 }
 
