@@ -140,7 +140,7 @@ func TestOneResetMendsAMoveThatHasLostOneOfItsGivers(t *testing.T) {
 		c.startStore(lost)
 		_, err := c.ResetShards(t.Context())
 		c.ok(err)
-		<-added // It may have met the loss.
+		t.Logf("the add, which may have met the loss, gave %v", <-added)
 		c.ok(c.AddShard(t.Context(), taker))
 	})
 }
