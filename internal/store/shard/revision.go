@@ -50,7 +50,10 @@ func (b *Batch) paceRevisions(now engine.Reading) {
 		return
 	}
 	ticks := uint64(now.Time/revisionTick - h.reading.Time/revisionTick)
-	h.revision = max(h.revision, (h.revision/revisionBlock+ticks)*revisionBlock)
+	if ticks > 0 {
+		// Each clock's blocks start at an offset of their own, or this would undo the low bits of a skip.
+		h.revision += ticks*revisionBlock - (h.revision+now.Clock)%revisionBlock
+	}
 	b.counted = h.revision
 }
 

@@ -93,3 +93,19 @@ func TestSkipsLeaveRoomForEver(t *testing.T) {
 		t.Errorf("a million skips reached %d", b.head.revision)
 	}
 }
+
+// Most batches use only the first revision of their block. Those of two histories must seldom meet.
+func TestEachClockStartsItsBlocksElsewhere(t *testing.T) {
+	t.Parallel()
+	places := map[uint64]bool{}
+	for clock := range uint64(20) {
+		tb := newTable(t, oneShard)
+		tb.reading.Clock = 2 + clock
+		tb.pass(time.Millisecond)
+		tb.reading.Time += time.Millisecond
+		tb.run(func(b *Batch) { places[b.nextID()%revisionBlock] = true })
+	}
+	if len(places) != 20 {
+		t.Errorf("the blocks of 20 clocks start in %d places", len(places))
+	}
+}
