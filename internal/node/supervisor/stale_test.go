@@ -68,10 +68,7 @@ func TestALimitedModuleIsNotLeasedAgainOnceItHasMoved(t *testing.T) {
 		t.Error("a module that has stayed is not leased")
 	}
 
-	must.Pass(t, syscall.Kill(p.PID, syscall.SIGSTOP))
-	must.Eventually(t, "the process is paused", func() bool {
-		return strings.Contains(string(must.Get(os.ReadFile(fmt.Sprintf("/proc/%d/stat", p.PID)))), ") T ")
-	})
+	pause(t, p.PID)
 	f.Doubt(true)
 	limited.Slots = []control.Slot{{Name: "main", Modules: []int{0}}}
 	f.order(limited, free)
@@ -110,4 +107,12 @@ func TestALimitedModuleThatHasMovedIsNotLeasedAsItCloses(t *testing.T) {
 			t.Error("its end counts as a crash")
 		}
 	}
+}
+
+// pause returns once a process has stopped. All of its threads run on until the one that got the signal has had the CPU.
+func pause(t *testing.T, pid int) {
+	must.Pass(t, syscall.Kill(pid, syscall.SIGSTOP))
+	must.Eventually(t, "the process is paused", func() bool {
+		return strings.Contains(string(must.Get(os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid)))), ") T ")
+	})
 }

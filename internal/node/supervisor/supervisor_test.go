@@ -242,7 +242,7 @@ func TestAPausedProcessIsOfferedNoWork(t *testing.T) {
 	f := newFixture(t)
 	f.order(f.version(1, control.Alone, 1))
 	p := f.await(1, running(1))
-	_ = syscall.Kill(p.PID, syscall.SIGSTOP)
+	pause(t, p.PID)
 	f.order(f.version(1, control.Alone, 1, 2))
 	f.await(1, func(p control.ProcessStatus) bool { return len(p.Running) == 0 && len(p.Busy) > 0 })
 	_ = syscall.Kill(p.PID, syscall.SIGCONT)
