@@ -24,6 +24,15 @@ func ignores(t *testing.T, port *Port) bool {
 	return false
 }
 
+// answersAtOnce reports whether a connection's first packet was answered. It goes by no clock, since the test may be stalled.
+func answersAtOnce(t *testing.T, port *Port) bool {
+	conn := must.Have(net.Dial("tcp", port.Addr().String()))(t)
+	defer conn.Close()
+	repeats := infoOf(conn).Total_retrans
+	must.Have(port.Accept())(t).Close()
+	return repeats == 0
+}
+
 func TestALeavingPortIgnoresNewConnections(t *testing.T) {
 	port := must.Have(ListenForClients(t.Context(), "127.0.0.1:0"))(t)
 	defer port.Close()
@@ -55,7 +64,7 @@ func TestABusyPortIgnoresMostNewConnectionsUntilItCatchesUp(t *testing.T) {
 	}
 	port.throttle(false)
 	for range 20 {
-		if ignores(t, port) {
+		if !answersAtOnce(t, port) {
 			t.Fatal("it ignores connections after the machine has caught up")
 		}
 	}
@@ -66,7 +75,7 @@ func TestAPortTimesEachHandshake(t *testing.T) {
 	defer port.Close()
 	var noted []time.Duration
 	port.noteHandshake = func(late time.Duration) { noted = append(noted, late) }
-	if ignores(t, port) || len(noted) != 1 || noted[0] != 0 {
+	if !answersAtOnce(t, port) || len(noted) != 1 || noted[0] != 0 {
 		t.Errorf("a client's first handshake was noted as %v", noted)
 	}
 }
