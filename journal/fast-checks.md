@@ -98,3 +98,24 @@ One test excused refusals on a starved host, by comparing the host's load with t
 | `TestPostgresCancelledWaitIsNotSuccess` | Not reproduced. No batch was tried, so the client probably could not find a server whose standby was already silent. It now connects first |
 | `TestTheLogForAMemberThatGetsNowhereIsBounded` | It required that no copy remain, though a member that has waited long may get a new one, which takes no room. With a delay of 12 s it failed three times of three. The member is now down meanwhile. My first fix, which required only that no copy take room, passed with the product's rule removed |
 | `TestTheLeadLeavesASlowServerAndFailsNothing` | **Not fixed.** It failed once at a load average of 160. A leader that uses under 0.05 cores counts as idle. At a load of 45 it used 0.10 to 0.14, so starvation is likely |
+
+## Repeating the tests before v0.7.0
+
+A model read the new tests and repeated them under the race detector, most of them 24 to 40 times, with 2 and with 14 threads and more processes than cores.
+About 30 packages that use real time ran whole, two or three times each. The new scenarios ran 14 times. No new test failed, nor did those of eight packages when their process
+was stopped at random for up to 300 ms. Three older ones did, and reading found two more causes.
+
+| test | cause |
+| --- | --- |
+| `TestTheLimitsCountTheWorkOfAllModules` | It failed twice in three runs. Encoding half a million numbers took over the 5 s that a transaction may last. The values are now bytes of the same size |
+| `TestAPausedProcessIsOfferedNoWork` | It failed once in three runs. The process obeyed an order between the signal and its stop. The test now waits until it has stopped |
+| `TestAnUpdateGetsItsTurnAmongTransactions` | It failed once in two runs, and eight times of eight on one core, where a turn of 25 ms lapsed four times in five. It now runs in the store's simulation, and 20 updates must win within 80 tries, where they had a minute. In 240 runs they took 40 to 48, and without the product's rule none wins. My first two versions allowed each update two tries and then three. The product promises neither, since a try that loses between two locks earns no turn |
+| `TestABusyPortIgnoresMostNewConnectionsUntilItCatchesUp`, `TestAPortTimesEachHandshake` | Not seen to fail. A stall of 250 ms would have passed for an ignored connection. They now ask the kernel whether it sent the first packet again |
+| Any parallel test that uses `placewelltest` and Go's default HTTP client | [A fault of the product](bugs/ending-test-program-fails-another.md) |
+
+One known chance remains. `TestAnAttemptThatHangsIsLostAndRepeatedOnlyAsAsked` needs one of about 90 polls to look for lost attempts, and each does so with a chance of a tenth.
+By that count it fails once in 13,000 runs. It passed 340.
+
+The planner's tests of zones spent nine tenths of their CPU on finding the first layouts. Those that began alike now copy one cluster, and the simulated machines keep their replicas in a slice.
+Together these took the package from 183 s of CPU to 161 s without the race detector, in one run each on a shared host. They were not measured apart.
+Of the 96 tests that were compared, 95 end with the same placement and latencies as before. The other takes its cases in a map's order, and so differs from run to run.
