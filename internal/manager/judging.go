@@ -70,6 +70,25 @@ func (j *judging) hasRegressed() bool {
 	return j.regression != ""
 }
 
+// notesFor returns what must be logged with a change of state, so that no leader sees a cut without its notes.
+func (j *judging) notesFor(before, next *rollout.State) []records.Write {
+	if before.Serving.Version == next.Serving.Version || !next.Active().Unjudged() {
+		return nil
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return []records.Write{notesKey.Set(j.judge.NotesAtCut(clock.Now(), comparedWith(next, next.Active()), next.Serving.Version))}
+}
+
+// comparedWith returns the version against which green is judged.
+func comparedWith(state *rollout.State, green rollout.Rollout) control.Version {
+	blue := state.Before(green.Version)
+	if green.Rollback { // It tries a bad release's settings on the binary before that release.
+		return state.Before(blue)
+	}
+	return blue
+}
+
 func (r *leaderState) runJudge() {
 	notes, err := notesKey.Get(r.group.State())
 	if err != nil {
@@ -117,10 +136,7 @@ func (r *leaderState) judgeOnce() error {
 	if green.Unjudged() && r.twins(state.Serving.Build, state.Earlier[len(state.Earlier)-1]) {
 		return r.conclude(green.Version, r.verdictOnTwin(state, green.Version))
 	}
-	watch := judge.Watch{Blue: state.Before(green.Version), Green: green.Version, Length: green.JudgeFor, Exempt: green.Exempt}
-	if green.Rollback { // It tries a bad release's settings on the binary before that release.
-		watch.Blue = state.Before(watch.Blue)
-	}
+	watch := judge.Watch{Blue: comparedWith(state, green), Green: green.Version, Length: green.JudgeFor, Exempt: green.Exempt}
 	for _, route := range release.Program.Routes {
 		watch.Routes = append(watch.Routes, route.Pattern)
 	}

@@ -254,6 +254,7 @@ func (r *leaderState) advance(next *rollout.State, added *control.Release) error
 		}
 	}
 	r.mu.Unlock()
+	writes = append(writes, r.judging.notesFor(before, next)...)
 	if err := r.commit(writes...); err != nil {
 		return err
 	}

@@ -147,6 +147,15 @@ func (j *Judge) Notes(now clock.Time) Notes {
 	return Notes{Blue: j.watch.Blue, Green: j.watch.Green, Usual: j.baseline(now)}
 }
 
+// NotesAtCut is Notes for a version that is about to serve, which may have started too quickly to be followed.
+func (j *Judge) NotesAtCut(now clock.Time, blue, green control.Version) Notes {
+	ahead := *j
+	if j.watch.Green != green {
+		ahead.watch, ahead.began = Watch{Blue: blue, Green: green}, 0
+	}
+	return ahead.Notes(now)
+}
+
 // Decide returns the verdict so far. Cut must have been called.
 func (j *Judge) Decide(now clock.Time) Verdict {
 	c := j.compare(now)

@@ -45,3 +45,24 @@ func TestAFewRequestsThatAllFailAreNotUntested(t *testing.T) {
 		t.Errorf("the verdict is %+v", verdict)
 	}
 }
+
+func TestTheNotesAtACutNeedNoWatch(t *testing.T) {
+	t.Parallel()
+	var j judge.Judge
+	at := clock.Time(time.Hour)
+	j.Follow(judge.Watch{Blue: 1, Green: 2})
+	j.Cut(at)
+	for range 10 {
+		at = at.Add(time.Second)
+		var cohort control.Cohort
+		cohort.Ended.Answer(time.Millisecond)
+		accounts := []control.Account{{Pattern: "/pay", Cohorts: []control.Cohort{cohort}}}
+		j.Report(at, "only", control.Report{Elapsed: time.Second, Profiles: []control.Profile{{Version: 2, Accounts: accounts}}})
+	}
+	if notes := j.NotesAtCut(at, 2, 3); notes.Blue != 2 || len(notes.Usual.Routes) == 0 {
+		t.Errorf("the notes are %+v", notes)
+	}
+	if notes := j.Notes(at); notes.Blue != 1 || len(notes.Usual.Routes) != 0 {
+		t.Errorf("the watch has changed, to %+v", notes)
+	}
+}
