@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -17,11 +18,13 @@ import (
 var layoutEpisodes = []episode{
 	{"no-fault", func(w *world) {
 		w.awaitService()
-		since := time.Now()
+		since, firstRequest := time.Now(), w.model.newRequest()
 		w.beginChange()()
 		w.serve()
 		for _, x := range w.model.ended() {
-			if x.err != nil && x.began.After(since) && x.kind != answer {
+			// A slow request from the last episode may belong to a version that a generation has retired.
+			retired := x.request < firstRequest && errors.Is(x.err, kv.ErrFenced)
+			if x.err != nil && x.began.After(since) && x.kind != answer && !retired {
 				w.Fatalf("failed write: %v gave %v, with no fault", x, x.err)
 			}
 		}
