@@ -1,39 +1,34 @@
-# A check of identities and generations
+# A check of the store's procedures, and of the planner in a zone's outage
 
-A model that wrote none of this code read it and ran it on real processes. The verdicts are model-labelled.
+A model that wrote none of this code read what had changed since c52af5d, and ran what follows on a very busy host. Every verdict is model-labelled.
 
-## Found and fixed
+## Found
 
-- [A server with the wrong connection string stopped a healthy shard.](bugs/stray-server-stops-another-shard.md)
-- [The version of a new generation waited for room, or was dropped,](bugs/new-generation-waits-for-room.md) while nothing served.
-- [An interrupted `recover` could not be repeated.](bugs/interrupted-recover-is-refused.md)
-- Errors numbered shards from 0 and `status` from 1, so a log named the wrong database. `profile` did not check which machine it had reached.
+- [Two histories of a shard could share a revision](bugs/pacing-undoes-part-of-a-revision-skip.md).
+- [A repair or a drain waited for a regrouping's turns](bugs/repair-waits-for-its-turn-in-a-regrouping.md).
+- [The governor could hold expiry or a move back for good](bugs/governor-holds-upkeep-back-for-good.md).
+- One of 171 seeds of `TestLayouts` failed through the test's own fault. Its episode without faults met a slow request of a version that the episode before had retired, and the shard
+  rightly refused that. The episode now excuses that one error, and only for requests that began before it. Nobody else has reviewed this change.
 
-## What held
-
-The load was 40 keyed appends a second. An audit then read every record and retried every key. It found no `done` for a lost write, no write twice,
-no refused write that ran, no loss after the command, and no response from an older version. It did not cover the runs of `shard reset` and
-`restore store`, which only had to serve again.
+## Held
 
 | Run | Result |
 | --- | --- |
-| VACUUM FULL and FREEZE, CLUSTER, REINDEX, `pg_upgrade` from 15 to 15, restarts and crashes, a restart of every server, a failover, PgBouncer | No shard stopped. |
-| A database put back from files, by `pg_restore --clean`, by a plain dump, and in part; also during a move, a rollout, and with restored managers | The shard stopped, and served after `shard resume`. |
-| A database from before the last `shard add` | It was refused, and the shard served again from its later rows. |
-| `recover` of a giver during a move with a paused node and a build of v0.6.0, and of two shards during a rollout | Each ended in a new generation. |
-| The leading manager killed during each of the four commands; a restore into emptied databases, and into another layout | Each command ended, and the program served. |
-| A freed address reused by a new shard, while a former peer lagged | That peer seated the empty server. The managers made it a spare again within 5 s, and the shard was added. |
+| `Range` against a model, with rows in proposals, sorted runs, a sealed generation and the database | 1,000 seeds of 600 ranges agree. Without the fix in a2cdd9f8, all of the first 8 fail. |
+| Real processes: a PostgreSQL giver's rows are put back by two spans in mid-move, and it is resumed, under load | All 80,000 records remain. No counter went back beyond the copy, or after the resume. |
+| The same for a move that v0.6.0 began, with the managers and store servers upgraded in its course | The same. The move waits until the giver is upgraded too. |
+| Real processes, 12 machines: the leader's zone dies in the first regrouping, then both machines of the ledger, and one more is drained | No promise broke. Requests failed for 9.3 s after the ledger's loss, and the drain took 2 s. |
+| 12 machines: the ledger's machines die in a regrouping, and then a zone | No promise broke. Requests failed for 9.7 s, and then for 0.4 s. |
+| 15 machines: the leader's zone dies 2 s into a later regrouping | The move was given up, and 0.3 s of traffic failed. No answer was wrong. |
+| The store's simulation | 150 seeds of tasks, 100 of transactions, and seeds 100 to 159 of the procedures pass. |
 
-## The tests that were replaced
+The machines had little load, so these runs say nothing about survivors that are short of CPU.
 
-Those of the gossip and of repeated moves have no mechanism left to test, and the stop that took their place is tested. That a move carries no answer
-past a loss had lost its test, and is now `TestAMoveCarriesNoAnswerPastAGeneration`. One property was given up by design: until the operator's
-command, healthy shards replay answers whose writes a stopped shard has lost. The manual now says so.
+## Left as it is
 
-## What remains
+A restore that stops after announcing itself, but before it stops a shard, leaves `status` asking for it again while the store serves. Until the next generation the judge
+takes that for an outage of the store. This comes from reading.
 
-- In mid-upgrade, a PostgreSQL restart while one of the shard's servers is down stops the shard, if the other runs v0.6.0. It needs the rest of the
-  upgrade and `shard resume`. This was reproduced, and has no test.
-- A build of v0.6.0 sends no version with `Settle`, so [one that has begun can land](bugs/settle-stores-answer-after-loss.md) in the next generation. `Settle` was only read.
-- By reading, an empty member that a lagging peer of its former group seats first stays out of its own group until it is restarted. It holds no state,
-  and is not healthy meanwhile.
+## Tests that their authors changed
+
+None of the store's was replaced. Two expected failures of the planner became assertions, which is stricter.
