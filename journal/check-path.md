@@ -13,7 +13,7 @@ A model that wrote none of the code read [overlapped claims](overlapped-claims.m
 In one run of `settle:1` on 6291a82, a node that had been paused four times, and never killed, stayed expired and refused connections. It had most likely exited.
 The model deleted that run's logs by mistake before it had ended, so the run has no verdict and the cause is not known.
 It did not happen on a second run of that seed, or in a run of 98 faults that was aimed at pausing nodes.
-Reading then found [one way](bugs/late-refusal-closes-port.md) for a paused node to stop accepting, which is fixed. Nothing shows that it was this one.
+Reading then found [one way](bugs/late-refusal-closes-port.md) for a paused node to stop accepting, which is fixed. Nothing shows that it was this one. [A later search](check-idle-class.md#the-node-that-stopped-for-good) did not find the cause either.
 
 ## What ran
 
