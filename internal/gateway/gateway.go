@@ -7,7 +7,7 @@
 //     cut passes (admission.go).
 //  3. It is matched to a route of that version (version.go). If the route is
 //     overloaded, it is unpinned, waits its turn, and goes back to step 2 (waiting.go).
-//     If the machine is behind with its own packets, it is refused (handshakes.go).
+//     If the machine is behind with its own packets, it is refused (handshakes.go, egress.go).
 //  4. Its key is claimed in the ledger (keyed.go), and it is relayed to a process (serve.go).
 //     The two mostly go side by side, and the process then waits for the claim (overlap.go).
 //  5. Its answer is stored, the lease is read again, and the client is told (reply.go).
@@ -91,6 +91,7 @@ type Gateway struct {
 	isolated      atomic.Bool
 	evacuated     atomic.Bool
 	lastLog       atomic.Int64
+	egress        egress
 	origins       originGrants
 	unrouted      [len(outcomeNames)]atomic.Uint64
 
@@ -114,7 +115,6 @@ type Gateway struct {
 	gate       overload.Gate
 	// reviewing says that reviewGate runs, and paused that it holds every new request.
 	reviewing, paused bool
-	followed          []followedResponse
 	unserved          *overload.Limiter // has the requests for which there is no version
 }
 

@@ -1,6 +1,10 @@
 package gateway
 
-import "time"
+import (
+	"time"
+
+	"github.com/placewell/placewell/internal/base/clock"
+)
 
 const (
 	// reviewEvery is how often the gate is reviewed while it is watchful.
@@ -15,6 +19,11 @@ func (g *Gateway) NoteHandshake(late time.Duration) {
 	defer g.mu.Unlock()
 	now := g.config.Now()
 	g.gate.NoteHandshake(now, late)
+	g.startReviews(now)
+}
+
+// startReviews is called with mu held.
+func (g *Gateway) startReviews(now clock.Time) {
 	if !g.reviewing && g.gate.Watchful(now) {
 		g.reviewing = true
 		go g.reviewGate()

@@ -14,10 +14,10 @@ import (
 
 // setIdle makes the cores idle for that many ticks in 10.
 func (r *rig) setIdle(idle uint64) {
-	var ticks cores.Ticks
+	var readings atomic.Uint64
 	r.readCores = func() cores.Ticks {
-		ticks.Idle, ticks.All = ticks.Idle+idle, ticks.All+10
-		return ticks
+		n := readings.Add(1)
+		return cores.Ticks{Idle: n * idle, All: n * 10}
 	}
 }
 

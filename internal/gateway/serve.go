@@ -124,9 +124,9 @@ func (q *request) end() {
 	if q.limiter != nil {
 		q.leaveLimiter(now)
 	}
-	g.follow(q)
 	drained := q.version != nil && g.unpin(q.version, now)
 	g.mu.Unlock()
+	g.sampleEgress(now, q)
 	if drained {
 		g.config.Changed()
 	}

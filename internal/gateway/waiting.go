@@ -30,6 +30,7 @@ func (q *request) takeTurn() (waited bool) {
 	g := q.gateway
 	q.limiter = q.match.entry.limiter
 	began := q.pinned
+	g.watchEgress(began)
 	g.mu.Lock()
 	q.cohort = q.match.entry.account.arrive(began)
 	url := overload.URL{Path: q.r.URL.Path, Query: q.r.URL.RawQuery}
@@ -49,6 +50,7 @@ func (q *request) takeTurn() (waited bool) {
 func (q *request) awaitRefusal() {
 	g := q.gateway
 	q.limiter = g.unserved
+	g.watchEgress(q.pinned)
 	g.mu.Lock()
 	q.limiter.Enter(q.pinned, &q.ticket, overload.URL{}, &g.gate)
 	q.awaitTurn(longestHold)

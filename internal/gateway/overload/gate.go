@@ -15,6 +15,9 @@ const (
 
 	// A machine is behind once lateRun handshakes in a row have each been late by over lateHandshake, with little time between them.
 	lateRun, lateHandshake = 4, 5 * time.Millisecond
+	// Each second of late handshakes outside an overload adds jitterRise to the jitter, and each second takes jitterFall back.
+	// So it settles where one handshake in four exceeds it. Twice that is allowed them. A storm's lateness grows far faster.
+	jitterRise, jitterFall = 40 * time.Millisecond, 10 * time.Millisecond
 	// It has caught up at the first prompt one, or when none has come for leastQuiet. That grows to mostQuiet in an overload, or after a longRun.
 	leastQuiet, mostQuiet, longRun = 20 * time.Millisecond, 500 * time.Millisecond, 24
 	// A backlog that has lasted standingBacklog, though no request was started, is not the wake of a burst or a stall.
@@ -47,13 +50,19 @@ const (
 // open any. It is then in a hurry: it keeps its queues short, and refuses at once what cannot start.
 //
 // The sign is that handshakes come late. A client's kernel answers one at once, so its time is that of the machine's queue of packets,
-// and there are handshakes to time exactly when clients are opening connections.
+// and there are handshakes to time exactly when clients are opening connections. A Backlog is the sign for clients that need not dial.
 //
 // A refusal pays only if its client then stays away, and only a wait slows one that comes straight back. So a gateway in a hurry
 // holds a few of the requests that it refuses. If their clients stay, and refusals have crowded out the work, it makes requests wait again.
 type Gate struct {
 	inFlight, waiting, ended int
 	served, refused          meter
+
+	responses responses
+
+	// jitter is the lateness that the clients' own networks explain, as of handshakeAt.
+	jitter      time.Duration
+	handshakeAt clock.Time
 
 	lateInARow               int
 	behindUntil, echoesUntil clock.Time
@@ -80,7 +89,11 @@ func (g *Gate) NoteHandshake(now clock.Time, late time.Duration) {
 		g.lateInARow, g.behindUntil = lateRun, now.Add(2*standingBacklog)
 		return
 	}
-	if late <= lateHandshake || now < g.wakeUntil && late < g.excused {
+	if now < g.wakeUntil && late < g.excused {
+		late = 0
+	}
+	g.learnJitter(now, late)
+	if late <= lateHandshake+2*g.jitter {
 		g.lateInARow = 0
 		return
 	}
@@ -98,6 +111,18 @@ func (g *Gate) NoteHandshake(now clock.Time, late time.Duration) {
 	g.behindUntil = now.Add(min(max(quiet, leastQuiet), mostQuiet))
 }
 
+func (g *Gate) learnJitter(now clock.Time, late time.Duration) {
+	gap := now.Sub(g.handshakeAt)
+	g.handshakeAt = now
+	if g.tight {
+		return
+	}
+	g.jitter = max(g.jitter-gap/(time.Second/jitterFall), 0)
+	if late > lateHandshake+g.jitter {
+		g.jitter += min(gap, leastQuiet) / (time.Second / jitterRise)
+	}
+}
+
 // hear is told of every request and handshake.
 func (g *Gate) hear(now clock.Time) {
 	if gap := now.Sub(g.heardAt); gap > leastQuiet && g.standing == 0 && !g.Hurried(now) {
@@ -108,7 +133,11 @@ func (g *Gate) hear(now clock.Time) {
 	g.heardAt = now
 }
 
-func (g *Gate) behind(now clock.Time) bool { return g.lateInARow >= lateRun && now < g.behindUntil }
+func (g *Gate) handshakesLate(now clock.Time) bool {
+	return g.lateInARow >= lateRun && now < g.behindUntil
+}
+
+func (g *Gate) behind(now clock.Time) bool { return g.handshakesLate(now) || g.responses.late(now) }
 
 // Watchful reports whether the gate needs a Review every few milliseconds.
 func (g *Gate) Watchful(now clock.Time) bool {
@@ -126,7 +155,8 @@ type Verdict struct {
 // Review is told whether the machine's cores are busy enough to be the cause of late handshakes.
 func (g *Gate) Review(now clock.Time, saturated bool) Verdict {
 	behind, patient := g.behind(now), now < g.patientUntil
-	stands := g.stands(now, behind)
+	stands := g.stands(now, g.handshakesLate(now))
+	saturated = saturated || g.responses.late(now) // A Backlog has its own reading of the cores.
 	switch {
 	case patient && (behind || g.waiting > 0):
 		g.patientUntil = now.Add(hurryTime)
@@ -140,7 +170,7 @@ func (g *Gate) Review(now clock.Time, saturated bool) Verdict {
 	}
 	// Each waiter costs packets, so there is no use in connections for more than can soon be served.
 	crowded := patient && float64(g.waiting) > firstFlight+g.served.recent()
-	return Verdict{Pause: behind && !stands && !overloaded, Throttle: g.tight && now < g.echoesUntil || crowded}
+	return Verdict{Pause: g.handshakesLate(now) && !stands && !overloaded, Throttle: g.tight && now < g.echoesUntil || crowded}
 }
 
 // stands brings standing up to date, and reports whether the machine's backlog is more than a passing one.

@@ -56,7 +56,7 @@ func (l *line) enter(now clock.Time, t *Ticket, gate *Gate) bool {
 	}
 	l.advance(now, false)
 	hurried := gate.Hurried(now)
-	if hurried && gate.behind(now) || l.waiting.len() > 0 || !l.open(now) {
+	if hurried && gate.tight && gate.behind(now) || l.waiting.len() > 0 || !l.open(now) {
 		return false
 	}
 	l.admit(now, t)
