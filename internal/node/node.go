@@ -186,8 +186,7 @@ func (n *node) clientListener() net.Listener {
 		n.config.Clients.noteHandshake = n.gateway.NoteHandshake
 		return listener
 	}
-	count := max(int(n.config.Machine.Cores), 1)
-	turns := &tlsTurns{count: count, free: count, tight: n.gateway.Tight}
+	turns := newTLSTurns(max(int(n.config.Machine.Cores), 1), n.gateway.Tight)
 	n.config.Clients.noteHandshake = func(late time.Duration) {
 		if turns.crowded() {
 			late = overload.Hopeless

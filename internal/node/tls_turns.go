@@ -11,6 +11,8 @@ import (
 const (
 	// Handshakes may take usualTLSShare of each core's time, which lets the node read its sockets in between, and tightTLSShare in an overload.
 	usualTLSShare, tightTLSShare = 0.8, 0.2
+	// A busy node is slow to pass a turn on. With fewer than turnsPerCore, a pool of clients would wait seconds for its connections.
+	turnsPerCore = 8
 	// Rests are saved up to leastRest, since a timer cannot keep to less.
 	leastRest = time.Millisecond
 	// A turn counts for at most longestWork, since the rest was a stall. It ends by itself after longestTurn.
@@ -31,9 +33,9 @@ var (
 //
 // A client whose connections are all busy opens another for each request, and a handshake can cost more than a request.
 // Done as they come, handshakes would delay the answers that end the dialling, and each would finish after its client had left.
-// So one runs on each core at a time, the newest first, with rests in between.
+// So only a few run on each core at a time, the newest first, with rests in between.
 type tlsTurns struct {
-	count int // of turns
+	cores int
 	// tight reports whether the gateway is refusing requests for want of CPU.
 	tight func() bool
 
@@ -42,6 +44,10 @@ type tlsTurns struct {
 	waiters     []tlsWaiter   // oldest first
 	owed        time.Duration // rest
 	uncrowdedAt time.Time
+}
+
+func newTLSTurns(cores int, tight func() bool) *tlsTurns {
+	return &tlsTurns{cores: cores, free: cores * turnsPerCore, tight: tight}
 }
 
 type tlsWaiter struct {
@@ -66,12 +72,12 @@ func (t *tlsTurns) take() (waited bool, err error) {
 		t.mu.Unlock()
 		return false, nil
 	}
-	if len(t.waiters) == t.count*waitersPerCore {
+	if len(t.waiters) == t.cores*waitersPerCore {
 		t.dropOldest()
 	}
 	turn := make(chan error, 1)
 	t.waiters = append(t.waiters, tlsWaiter{turn, time.Now()})
-	if len(t.waiters) <= t.count*crowdPerCore {
+	if len(t.waiters) <= t.cores*crowdPerCore {
 		t.uncrowdedAt = time.Now()
 	}
 	t.mu.Unlock()
@@ -97,7 +103,7 @@ func (t *tlsTurns) restAfter(work time.Duration, tight bool) (rest time.Duration
 			t.dropOldest()
 		}
 	}
-	t.owed += time.Duration(float64(work) * (1/share - 1))
+	t.owed += time.Duration(float64(work) * (turnsPerCore/share - 1))
 	if t.owed >= leastRest {
 		rest, t.owed = t.owed, 0
 	}
@@ -126,7 +132,7 @@ func (t *tlsTurns) pass() {
 func (t *tlsTurns) crowded() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return len(t.waiters) > t.count*crowdPerCore && time.Since(t.uncrowdedAt) > crowdTime
+	return len(t.waiters) > t.cores*crowdPerCore && time.Since(t.uncrowdedAt) > crowdTime
 }
 
 type turnListener struct {

@@ -17,8 +17,30 @@ import (
 	"github.com/placewell/placewell/internal/transport/rawsock"
 )
 
-func oneCore(tight bool) *tlsTurns {
-	return &tlsTurns{count: 1, free: 1, tight: func() bool { return tight }}
+func oneTurn() *tlsTurns {
+	return &tlsTurns{cores: 1, free: 1, tight: func() bool { return false }}
+}
+
+// A busy node runs a goroutine some milliseconds after it has been woken.
+func TestABusyNodeSoonGivesAPoolItsConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		turns, began := newTLSTurns(1, func() bool { return false }), time.Now()
+		var handshakes sync.WaitGroup
+		for range 128 {
+			handshakes.Go(func() {
+				if _, err := turns.take(); err != nil {
+					t.Error(err)
+					return
+				}
+				time.Sleep(10 * time.Millisecond)
+				turns.giveBack(time.Millisecond)
+			})
+		}
+		handshakes.Wait()
+		if took := time.Since(began); took > 400*time.Millisecond {
+			t.Errorf("128 handshakes took %v", took)
+		}
+	})
 }
 
 func TestTLSHandshakesGiveWayOnlyInAnOverload(t *testing.T) {
@@ -27,7 +49,7 @@ func TestTLSHandshakesGiveWayOnlyInAnOverload(t *testing.T) {
 		took time.Duration
 	}{false: {2000, 2500 * time.Millisecond}, true: {200, time.Second}} {
 		synctest.Test(t, func(t *testing.T) {
-			turns, began := oneCore(tight), time.Now()
+			turns, began := newTLSTurns(1, func() bool { return tight }), time.Now()
 			var done atomic.Int32
 			var handshakes sync.WaitGroup
 			for range 2000 {
@@ -55,7 +77,7 @@ func TestTLSHandshakesGiveWayOnlyInAnOverload(t *testing.T) {
 
 func TestTheNewestTLSHandshakeGoesFirstAndTheOldestIsDropped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		turns := oneCore(false)
+		turns := oneTurn()
 		must.Have(turns.take())(t)
 		var served, dropped []int
 		for i := range waitersPerCore + 1 {
@@ -83,7 +105,7 @@ func TestNoClientKeepsOrWastesATurn(t *testing.T) {
 	}
 	example := httptest.NewTLSServer(nil)
 	example.Close()
-	turns := oneCore(false)
+	turns := oneTurn()
 	listener := turns.listen(rawsock.Listener{Listener: must.Have(net.Listen("tcp", "127.0.0.1:0"))(t)}, example.TLS)
 	defer listener.Close()
 	counts := func(free, waiting int) func() bool {
