@@ -29,6 +29,9 @@ const (
 type hearing struct {
 	// slow has a bit for each of the last rounds.
 	slow uint16
+	// lastResigned is when any manager last gave up the lead. If rounds are slow for its successor too, no link is to blame.
+	// So a few silent machines, which may be sick, cause no second hand-over within resignEvery.
+	lastResigned time.Time
 }
 
 func (h *hearing) noteRound(took time.Duration) {
@@ -39,7 +42,8 @@ func (h *hearing) noteRound(took time.Duration) {
 }
 
 func (h *hearing) deaf(overdue, leased int) bool {
-	lately, lasting := bits.OnesCount8(uint8(h.slow)) >= leastSlowRounds, bits.OnesCount16(h.slow) >= lastingSlowRounds
+	lately := bits.OnesCount8(uint8(h.slow)) >= leastSlowRounds
+	lasting := bits.OnesCount16(h.slow) >= lastingSlowRounds && time.Since(h.lastResigned) >= resignEvery
 	return lately && overdue > 0 && (lasting || overdue*overdueParts >= leased)
 }
 
@@ -49,6 +53,9 @@ func (r *leaderState) watchHearing() {
 		return
 	}
 	var h hearing
+	if resigned, err := resignedKey.Get(r.group.State()); err == nil && len(resigned) > 0 {
+		h.lastResigned = resigned[0].Since
+	}
 	// A new leader is busy with a whole fleet's sessions, and its successor would be too.
 	for r.fleet.Snapshot().Partial && sleep.For(r.ctx, roundEvery) {
 		continue
