@@ -2,6 +2,8 @@
 
 This continues [overload-connections](overload-connections.md), and replaces its signal and its rules for the port. The host was shared, at a load average of 40 to 300.
 
+[A later check](check-handshakes.md) supersedes it in part: responses are sampled again, jitter is allowed for, and TLS has more turns.
+
 **Problem.** Straight at the gateways, a burst of 3× left 4% of the goodput, and one of 2× often did too.
 
 **At 80 µs a packet, 2× now holds and 3× still collapses.** The limit is about 2,200 attempts a second for each core. Over TLS there was a worse collapse, which is cured.

@@ -12,4 +12,4 @@ Deleting the first alone still left about 45 refusals in 750 while other process
 
 **Cost.** A real storm is met 25 to 50 ms later. [The check](../check-overload.md) has the rig's figures.
 
-**Tests.** [The signal has since changed](../overload-handshakes.md). `TestABurstIsNoOverload` and `TestUnacknowledgedResponsesShowABacklogThatNoHandshakeDoes` carry the scenario.
+**Tests.** `TestDelayedAcknowledgementsMakeNoBurstAnOverload`, `TestASurgeIsMetAtTheFirstLateness` and `TestABurstIsNoOverload`.
