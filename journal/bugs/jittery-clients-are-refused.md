@@ -9,6 +9,7 @@ The gateway refused everything while handshakes were late, even on idle cores, a
 **Fix.** Outside an overload the gate slowly learns how late handshakes usually are, and allows twice that. It refuses everything only while its cores are saturated.
 The same load then drew no refusal.
 
-**What remains.** Learning takes about a second for each 50 ms of jitter. When 128 such callers began at once and saturated a machine, about 200 requests were refused in the first second.
+**What remains.** Learning takes about a second for each 50 ms of jitter. When 128 such callers began at once and saturated a machine, about 200 requests were refused in the first two seconds.
+In one run of two, attempts began to time out after 20 s, with no refusal. The single client may have run out of ports, but we did not confirm that.
 
 **Tests.** `TestClientsOnAJitteryNetworkAreNoStorm` and `TestAGatewayWithIdleCoresServesHoweverLateHandshakesAre`.
