@@ -32,16 +32,13 @@ func (c *callState) enterTransaction(ctx context.Context) (err error) {
 	if err := txn.CheckContext(ctx); err != nil {
 		return err
 	}
-	inBody := txn.InBody()
-	if inBody {
+	if txn.InBody() {
 		c.cleanup.any, c.cleanup.bodyLabels = true, goroutine.CurrentLabels()
+		txn.SuspendBody()
 	}
-	switch caller := txn.Of(ctx); {
-	case caller != nil:
+	if caller := txn.Of(ctx); caller != nil {
 		c.cleanup.any = true
 		c.cleanup.txn, err = caller.Enter()
-	case inBody:
-		txn.SuspendBody()
 	}
 	return err
 }

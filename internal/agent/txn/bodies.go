@@ -86,5 +86,6 @@ func (o *origin) isOuter(ctx context.Context) bool {
 	return s == used
 }
 
-// SuspendBody lets a local method run outside the transaction, until the goroutine's labels are restored.
+// SuspendBody makes a local method no descendant of the body, just as a remote one is none.
+// It lasts until the goroutine's labels are restored.
 func SuspendBody() { bodies.Clear() }

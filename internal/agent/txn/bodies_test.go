@@ -181,3 +181,28 @@ func TestCallsSideBySideEachRunATransaction(t *testing.T) {
 		wantBalances(p.Context(), t, map[string]int{"a": 2 * rounds, "b": 2 * rounds})
 	})
 }
+
+// A module cannot know that its caller is in a body, or whether that runs in the same process.
+func TestAWorkerThatAMethodStartedServesCallsAfterTheBody(t *testing.T) {
+	inEachLayout(t, func(t *testing.T, p *placewelltest.Program) {
+		work, results := make(chan context.Context), make(chan error)
+		defer close(work)
+		start := sync.OnceFunc(func() {
+			go func() {
+				for ctx := range work {
+					results <- add(ctx, "a", 1)
+				}
+			}()
+		})
+		useWorker := func(ctx context.Context) error {
+			return call(ctx, far, func(ctx context.Context) error {
+				start()
+				work <- ctx
+				return <-results
+			})
+		}
+		wantError(t, state.Atomically(p.Context(), useWorker), nil)
+		wantError(t, useWorker(p.Context()), nil)
+		wantBalances(p.Context(), t, map[string]int{"a": 2})
+	})
+}
