@@ -48,8 +48,10 @@ func newAttempt(key kv.Key, fingerprint Fingerprint, id uint64, limit time.Durat
 // Require replaces the fingerprint that is stored with the answer.
 func (a *Attempt) Require(fingerprint Fingerprint) { a.goal.fingerprint = fingerprint }
 
-// Wrote reports whether a verdict is of the attempt's own record.
-func (a *Attempt) Wrote(v Verdict) bool { return v.found.attempt == a.goal.attempt }
+// Wrote reports whether a verdict is of the attempt's own record, even if the program has since settled that with its Token.
+func (a *Attempt) Wrote(v Verdict) bool {
+	return v.found.attempt == a.goal.attempt || v.found.attempt == ^a.goal.attempt
+}
 
 // settle turns a claim that was won to storing its answer.
 func (a *Attempt) settle(version uint64, answer []byte, links ...Digest) {

@@ -52,6 +52,17 @@ func TestOnlyARequestThatWasToldUnknownCanBeSettledLater(t *testing.T) {
 	}
 }
 
+// A gateway that took this record for another attempt's could tell its client that nothing ran.
+func TestAnAttemptKnowsItsRecordAfterTheProgramHasSettledIt(t *testing.T) {
+	ran, other := newAttempt(Key("", "k"), Fingerprint{1}, 1, 0, simRetention), newAttempt(Key("", "k"), Fingerprint{1}, 2, 0, simRetention)
+	claim, _ := ran.goal.encode()
+	w, _ := ran.Token().settle(kv.Record{Revision: 1, Value: claim}, 8, []byte("late"))
+	v := judge(kv.Record{Revision: 2, Value: w.Value}, Fingerprint{1})
+	if v.Standing != Answered || !ran.Wrote(v) || other.Wrote(v) {
+		t.Errorf("%+v is of the attempt that ran: %v, and of another: %v", v, ran.Wrote(v), other.Wrote(v))
+	}
+}
+
 // inFormat1 returns an entry as v0.6.0 stored it for a program of v0.5.0.
 func inFormat1(e entry) []byte {
 	b, _ := e.encode()
