@@ -71,14 +71,18 @@ func (s *Schedule) Next(t time.Time) time.Time {
 	}
 	// Just after the clocks have gone forward, the times that they skipped are still to come.
 	from := slices.MinFunc([]time.Time{s.shown(t), s.shown(t.Add(-longestSkip)).Add(longestSkip)}, time.Time.Compare)
+	var first time.Time
 	for shown := s.times.Next(from); !shown.IsZero(); shown = s.times.Next(shown) {
 		next := time.Date(shown.Year(), shown.Month(), shown.Day(), shown.Hour(), shown.Minute(), 0, 0, s.zone)
 		next = next.Add(max(shown.Sub(s.shown(next)), 0)) // A time that the clocks skip comes after the change.
-		if next.After(t) {
-			return next
+		if next.After(t) && (first.IsZero() || next.Before(first)) {
+			first = next
+		}
+		if !first.IsZero() && !s.shown(first).After(shown) { // A skipped time may have been put behind a later one.
+			break
 		}
 	}
-	return time.Time{}
+	return first
 }
 
 // shown returns what the zone's clocks show at t, as a date in UTC.
