@@ -8,7 +8,7 @@ A model that wrote none of this code read what had changed since c52af5d, and ra
 - [A repair or a drain waited for a regrouping's turns](bugs/repair-waits-for-its-turn-in-a-regrouping.md).
 - [The governor could hold expiry or a move back for good](bugs/governor-holds-upkeep-back-for-good.md).
 - One of 171 seeds of `TestLayouts` failed through the test's own fault. Its episode without faults met a slow request of a version that the episode before had retired, and the shard
-  rightly refused that. The episode now excuses that one error, and only for requests that began before it. Nobody else has reviewed this change.
+  rightly refused that. The episode now excuses that one error, and only for requests that began before it. Another model has [reviewed this change](changed-tests.md).
 
 ## Held
 
@@ -27,7 +27,7 @@ The machines had little load, so these runs say nothing about survivors that are
 ## Left as it is
 
 A restore that stops after announcing itself, but before it stops a shard, leaves `status` asking for it again while the store serves. Until the next generation the judge
-takes that for an outage of the store. This comes from reading.
+takes that for an outage of the store. That is [an open bug](bugs/abandoned-restore-stays-announced.md).
 
 ## Tests that their authors changed
 

@@ -9,6 +9,7 @@ import (
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -115,6 +116,23 @@ func TestStatusAdvisesOnlyToRepeatAnInterruptedRestore(t *testing.T) {
 		_, err = c.ResetShards(t.Context())
 		c.ok(err)
 		c.eventually("the store has no problem", func() bool { return c.status().Store.Problem() == "" })
+	})
+}
+
+func TestARestoreThatStopsNoShardLeavesNoFault(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c := startCluster(t, 1, 2, shortLease)
+		c.addStore()
+		c.deploy("b1", build(2, ""))
+		c.ok(c.AnnounceRestore(t.Context()))
+		time.Sleep(time.Minute)
+		_, _, err := c.storeClient().Swap(t.Context(), kv.Write{Key: kv.Key{Space: "/s"}, Always: true, Version: c.status().Serving})
+		c.ok(err)
+		var wrong error
+		if problem := c.status().Store.Problem(); problem != "" {
+			wrong = fmt.Errorf("the store serves, but status says: %s", problem)
+		}
+		knownbug.Expect(t, "abandoned-restore-stays-announced", wrong)
 	})
 }
 

@@ -6,5 +6,5 @@
   Draining them took 62 to 193 s, and a node that gets SIGTERM waits only for 60.
 - **Fix:** A move by turns is given up once no machine that stays has some module, and a repair follows. A draining machine needs no turn.
   The same runs now take 14 s, of which 13 are the dead machines' leases, and 5 to 7 s.
-  A drain still waits for a module that has other replicas, but too few. That took over 45 s in 2 of 200 random runs.
+  A drain [still waits](drain-waits-for-a-regrouping.md) for a module that has other replicas, but too few. That took over 45 s in 2 of 200 random runs.
 - **Test:** `TestNoRepairOrDrainWaitsForItsTurnInARegrouping`.

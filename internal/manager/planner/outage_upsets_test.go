@@ -1,13 +1,51 @@
 package planner_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/placewell/placewell/internal/manager/planner/simulate"
+	"github.com/placewell/placewell/internal/testing/knownbug"
 )
+
+// upsetInAnOutage returns a fleet 45 s after the last of three deaths or drains, which came while a zone was lost or withheld.
+func upsetInAnOutage(t *testing.T, seed uint64) *simulate.Cluster {
+	random := seeded(seed)
+	each := 4 + random.IntN(3)
+	w := generate(t, simulate.Spec{Seed: seed, Modules: 10 + random.IntN(20), Machines: 1.2 + 2*random.Float64()})
+	c := inZones(newCluster(w, 3*each, seed), each, each, each)
+	c.Rate /= 4
+	serve(t, c, time.Duration(random.IntN(40))*time.Second)
+	pause := func() { c.Run(time.Duration(1+random.IntN(40)) * simulate.Tick) }
+	if !c.Planner.Moving() {
+		c.Planner.Exchange(shuffledPlaces(c, random))
+		pause()
+	}
+	c.MayLose, c.Controls.Rollout = true, random.IntN(2) == 0
+	lost := random.IntN(3) > 0
+	for _, m := range c.Machines[:each] {
+		m.Down, m.Withheld = lost, !lost
+	}
+	for range 3 {
+		if random.IntN(3) == 0 {
+			replan(c, throughLog(t, c.Planner.State()))
+		}
+		pause()
+		m := c.Machines[each+random.IntN(2*each)]
+		if random.IntN(2) == 0 {
+			m.Down = true
+		} else {
+			m.Draining = true
+		}
+	}
+	c.Run(40 * time.Second)
+	c.MayLose = false
+	c.Run(5 * time.Second)
+	return c
+}
 
 // The planner holds its layout while a zone is lost or withheld. That must hold up no repair and no drain.
 func TestRepairsAndDrainsGoOnThroughAZonesOutage(t *testing.T) {
@@ -15,37 +53,7 @@ func TestRepairsAndDrainsGoOnThroughAZonesOutage(t *testing.T) {
 	for seed := range uint64(*upsetSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			random := seeded(seed)
-			each := 4 + random.IntN(3)
-			w := generate(t, simulate.Spec{Seed: seed, Modules: 10 + random.IntN(20), Machines: 1.2 + 2*random.Float64()})
-			c := inZones(newCluster(w, 3*each, seed), each, each, each)
-			c.Rate /= 4
-			serve(t, c, time.Duration(random.IntN(40))*time.Second)
-			pause := func() { c.Run(time.Duration(1+random.IntN(40)) * simulate.Tick) }
-			if !c.Planner.Moving() {
-				c.Planner.Exchange(shuffledPlaces(c, random))
-				pause()
-			}
-			c.MayLose, c.Controls.Rollout = true, random.IntN(2) == 0
-			lost := random.IntN(3) > 0
-			for _, m := range c.Machines[:each] {
-				m.Down, m.Withheld = lost, !lost
-			}
-			for range 3 {
-				if random.IntN(3) == 0 {
-					replan(c, throughLog(t, c.Planner.State()))
-				}
-				pause()
-				m := c.Machines[each+random.IntN(2*each)]
-				if random.IntN(2) == 0 {
-					m.Down = true
-				} else {
-					m.Draining = true
-				}
-			}
-			c.Run(40 * time.Second)
-			c.MayLose = false
-			c.Run(5 * time.Second)
+			c := upsetInAnOutage(t, seed)
 			// A draining machine keeps a module for as long as a regrouping has left that short of replicas.
 			for end := c.Now.Add(2 * time.Minute); c.Planner.Moving() && c.Now < end; {
 				c.Run(time.Second)
@@ -56,6 +64,13 @@ func TestRepairsAndDrainsGoOnThroughAZonesOutage(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Only these seeds of the first 200 show it, so a change of the planner may hide it without fixing it.
+func TestADrainDoesNotWaitForAModuleThatIsShortOfReplicas(t *testing.T) {
+	t.Parallel()
+	wrong := errors.Join(checkDrained(upsetInAnOutage(t, 99)), checkDrained(upsetInAnOutage(t, 184)))
+	knownbug.ExpectRace(t, "drain-waits-for-a-regrouping", wrong)
 }
 
 func TestNoRepairOrDrainWaitsForItsTurnInARegrouping(t *testing.T) {
@@ -84,11 +99,18 @@ func TestNoRepairOrDrainWaitsForItsTurnInARegrouping(t *testing.T) {
 
 func wantDrained(t *testing.T, c *simulate.Cluster) {
 	t.Helper()
+	if err := checkDrained(c); err != nil {
+		t.Error(err)
+	}
+}
+
+func checkDrained(c *simulate.Cluster) (err error) {
 	for _, m := range c.Machines {
 		if m.Draining && !m.Down && len(m.Running()) > 0 {
-			t.Errorf("%s is drained, and runs %v", m.Name, m.Running())
+			err = errors.Join(err, fmt.Errorf("%s is drained, and runs %v", m.Name, m.Running()))
 		}
 	}
+	return err
 }
 
 func shuffledPlaces(c *simulate.Cluster, random *rand.Rand) map[string]string {
