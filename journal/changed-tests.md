@@ -115,3 +115,27 @@ A model that wrote none of these read every test that lost a line, ran most of t
 
 Each new test ran 20 times with the race detector, on two cores beside a CPU load, and none failed. The two in midstep_test.go took 80 to 120 s there,
 because their search for a name computed the map's spans at every try. It now does so once, and they take about 10 s.
+
+## The last fixes before v0.7.0, up to 28f742b6
+
+A model that wrote none of these read them, and broke the product where a row says so. Every verdict is model-labelled.
+The tests that the signal of late handshakes replaced have [their own review](check-handshakes.md#the-changed-tests).
+
+| test | verdict |
+| --- | --- |
+| `TestLayouts` | **Weaker, for a reason that holds,** by reading. A request that began before the episode may be fenced, and nothing checks that its version was retired. Every later request must still succeed, and no fenced write may appear |
+| `TestRegularBurstsSeldomMeetASingleProcessor` | As strict. With 8 processors it could no longer fail. With 2 it fails if the wait between tries does not grow |
+| `TestNoDescendantOfABodyCanUseTheOuterContext` | **Weaker, as its contract now is.** An older goroutine's write with the outer context is no longer refused, and misses the transaction. The manual says so |
+| `TestALayoutThatIsOnlyKnownIsNotAPendingMove` | As strict. With 20 machines it still fails without its fix |
+| `TestAnUpdateGetsItsTurnAmongTransactions` | Stricter in its bound, by reading. It no longer shows that a turn of 25 ms suffices in real time |
+| `TestABusyPortIgnoresMostNewConnectionsUntilItCatchesUp`, `TestAPortTimesEachHandshake` | As strict, by reading. An ignored first packet is sent again, which they count |
+| `TestTheLimitsCountTheWorkOfAllModules`, `TestAPausedProcessIsOfferedNoWork`, the planner's shared warm-ups, and the tests of TLS turns and a congested leader | As strict, by reading. No limit or expectation changed |
+| `TestALeaderThatStarvesAFewMachinesGivesWay`, `TestAGapBetweenReadsIsLongWorkOnlyIfItUsedTheCPU` | Stricter, by reading |
+
+It also read the fixes themselves, and found three incomplete. Each now has a test that failed first.
+
+- The guard of a body's outer context [refused a method's worker for good](bugs/methods-worker-is-taken-for-a-body.md). A worker that the body itself starts is still refused that context for good, as the manual says.
+- A request that had run [could still be told `refused`](bugs/overlapped-request-ran-but-was-refused.md), if the program had settled its key meanwhile.
+- A schedule [still lost a time](bugs/schedule-drops-a-skipped-time.md) where the clocks skip other than one hour.
+
+It found nothing in those of calls that overtake a write, tasks' admission and drain, revisions' offsets, the allocator's arenas, a bare majority's hand-over, or the hunt for locks.
