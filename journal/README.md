@@ -152,6 +152,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [fast-checks](fast-checks.md) | The checks side by side, the managers' tests in simulated time, and tests that failed now and then |
 | [check-errors](check-errors.md), [check-records](check-records.md), [check-store](check-store.md), [check-groups](check-groups.md), [check-promises](check-promises.md), [check-faults](check-faults.md), [check-callers-and-settings](check-callers-and-settings.md) | Model-labelled attempts to break each rule of v0.7.0 |
 | [check-backup](check-backup.md), [check-moves](check-moves.md), [check-overload](check-overload.md), [check-path](check-path.md), [check-rollouts](check-rollouts.md), [check-transactions-in-programs](check-transactions-in-programs.md), [check-transactions-in-the-store](check-transactions-in-the-store.md), [check-zones](check-zones.md) | Model-labelled attempts to break the new features of v0.7.0 |
+| [check-handshakes](check-handshakes.md), [check-idle-class](check-idle-class.md), [check-indexes](check-indexes.md), [check-manual](check-manual.md), [check-tasks](check-tasks.md), [check-writes](check-writes.md) | The same for tasks, indexes, the manual and the later work on speed |
 | [changed-tests](changed-tests.md) | A model's review of the tests that changed after v0.5.0 |
 | [fault-tracing](fault-tracing.md) | Tying each failed request to a machine, and the fault goals at peak load |
 | [names](names.md) | Private names that were replaced; older entries use the old ones |
