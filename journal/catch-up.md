@@ -56,6 +56,25 @@ each caught up from a leader of the other.
 
 On the slow link the copy itself filled the link. The 18 s were lost while the log was replayed, where we did not look further.
 
+## From the disk back to memory
+
+On 600 real machines a zone returned after 60 s, with about 10,000 writes/s on each of 24 shards. Its replicas replayed that minute in 4 to 11 s, but 17 of them
+then stayed behind until the traffic ended, 35 s after the return. Leaders' loads rose from 0.5 to 0.9.
+
+A leader kept of each read only the entries that had left memory when the read began. More left during the read, so the follower needed another, and trailed by the
+16 MiB that memory holds. Each read parsed a whole file, for 30 ms, to gain some 45 entries. The leader now keeps all that was applied when the read began, which is as safe.
+
+| One shard, 10,000 writes/s, a server killed for 16 s | before | after |
+| --- | --- | --- |
+| Reads of a log file in the 20 s after its restart | 611 | 4 |
+| It is healthy after | not in those 20 s | under 1 s |
+| Cores of the three servers, from 4 s after | 2.6 to 2.9 | 1.7 to 2.0 |
+
+That is one run each on 6 cores of a shared host, with `storeload -size 400` changed to restart the killed server. Real machines and the rig have not been measured again.
+At 40,000 writes/s the old code got out of the loop by itself, probably when a pause in applying outlasted a read.
+
+**Wrong guesses** were Raft's window, small messages, the deferring of appends and the choice of the prompt follower. None had to change.
+
 ## What is left
 
 - If the source of a copy dies or restarts, the copy begins again from the leader, since replicas' files differ.

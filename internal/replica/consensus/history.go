@@ -28,7 +28,9 @@ type history struct {
 	// runs are entries that were read back. Each stays until no follower is about to be sent it.
 	runs   [][]*pb.Entry
 	wanted uint64 // the first index of a run that Raft has asked for
-	// readThrough is not zero during a read. It is the last entry that had left memory when the read began.
+	// readThrough is not zero during a read. It is the last entry that was applied when the read began.
+	// A run must reach into what is still in memory: more leaves memory during each read, so a
+	// follower that got only what had left before it would need another read, for ever.
 	readThrough uint64
 
 	keepAfter uint64 // as the leader last said
@@ -66,7 +68,7 @@ func (h *history) from(index uint64) []*pb.Entry {
 func (c *Core) startRecall() {
 	h := &c.log.history
 	if h.wanted != 0 && h.readThrough == 0 {
-		c.work.Recall, h.readThrough = h.wanted, c.log.base.Index
+		c.work.Recall, h.readThrough = h.wanted, c.log.applied.Index
 	}
 	h.wanted = 0
 }

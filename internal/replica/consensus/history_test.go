@@ -41,6 +41,36 @@ func TestRuleOldLogIsReadBack(t *testing.T) {
 	s.require(len(s.log.history.runs) == 0, "what was sent leaves memory again")
 }
 
+func TestAFollowerGetsFromDiskToMemoryWhileWritesGoOn(t *testing.T) {
+	t.Parallel()
+	s := asLeader(t, 3)
+	held := s.last
+	var disk []*pb.Entry // what comes after held
+	write := func() {
+		s.propose("command")
+		disk = append(disk, s.log.entries[len(s.log.entries)-1])
+		s.ack(trustedPeer(2))
+	}
+	s.node.ReportUnreachable(3)
+	write()
+	s.config.KeepLog = 5 * entryBytes(disk[0])
+	for range 20 {
+		write()
+	}
+	s.deliver(s.from(trustedPeer(3), kindRaft, message(pb.MsgAppResp, s.hard.Term, held)))
+	s.require(s.recall == held.Index+1, "the disk is asked for what has left memory")
+
+	read := slices.Clone(disk)
+	write() // Another entry leaves memory during the read.
+	s.recall = 0
+	s.Recalled(held.Index+1, read)
+	s.drain()
+	sent := Position{s.hard.Term, s.progress()[3].Next - 1}
+	s.deliver(s.from(trustedPeer(3), kindRaft, message(pb.MsgAppResp, s.hard.Term, sent)))
+	s.require(s.recall == 0, "the disk is not asked again for what it has just given")
+	s.require(s.progress()[3].Next == s.last.Index+1, "the follower is sent the whole log")
+}
+
 func TestLogThatTheDiskLacksGivesACopy(t *testing.T) {
 	s, _ := withHistory(t)
 	s.Recalled(s.recall, nil)

@@ -230,13 +230,24 @@ func TestSecondRoundIsNeeded(t *testing.T) {
 // Random runs reach this only about once in 300,000.
 func TestNewHolderDoesNotCommitItsOwnMove(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(20) {
+	const runs = 20
+	for seed, logged := uint64(0), 0; logged < runs; seed++ {
+		if seed == 2*runs {
+			t.Fatalf("only %d of %d runs logged the move", logged, seed)
+		}
 		w, leader := settled(seed, 3)
 		witness, old := w.nodes[(leader.id+1)%3], w.nodes[(leader.id+2)%3]
 		witness.crash()
 		old.crash() // or it would complete the move
 		fresh := w.move(leader, old)
+		queued := slices.ContainsFunc(leader.core.requests.queued, isMove)
 		w.run(3 * second)
+		if queued && len(leader.core.moves) == 0 {
+			// The pipeline was full at the crashes, so there is no new holder, and a ballot rightly needs the old one.
+			(&nemesis{world: w}).heal()
+			continue
+		}
+		logged++
 
 		// The witness takes part in a ballot, and is cut off before it hears of the move.
 		w.tap = func(p packet) {
