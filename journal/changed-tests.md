@@ -139,3 +139,6 @@ It also read the fixes themselves, and found three incomplete. Each now has a te
 - A schedule [still lost a time](bugs/schedule-drops-a-skipped-time.md) where the clocks skip other than one hour.
 
 It found nothing in those of calls that overtake a write, tasks' admission and drain, revisions' offsets, the allocator's arenas, a bare majority's hand-over, or the hunt for locks.
+
+`TestNewHolderDoesNotCommitItsOwnMove` changed after that review, and a model that did not write the change read it. It is as strict: twenty runs must still log the move and meet the same checks.
+A seed whose move is never logged now only has to heal.
