@@ -28,7 +28,7 @@ by more than two builds do, and only variants that take turns each second can sh
 | After a kill, p99 stayed at 2.1 and 2.75 times the steady figure on 36 and 156 machines. Each store host had three replicas, and the survivors' networks were full at about 25,000 packets a second. | With a host for each replica, and the planner's change, it was 0.89 on 36 machines. The two were not measured apart. |
 | A continuous backup of nine shards to one SeaweedFS server was never over 2.5 s old, even through the zone's loss. | Nothing. |
 | With a host for each replica, 156 machines still had 3.4 times the steady p99 after a kill, and 5.6 after a cut. | [No lead could move](bugs/leads-stuck-while-a-zone-is-down.md) while a zone was down. With that fixed they had 1.48 and 1.57, though on other hosts. |
-| Nothing gave way on 600 machines. But the zone's return raised the leaders' loads from 0.5 to 0.9 for the last 35 s of the run, and the hold at the cut was 67 ms. | The returned replicas [never caught up](bugs/returned-follower-never-catches-up.md). With that fixed, the p99 on 156 machines fell steadily from the return on, and was 1.39 times the steady figure through it. That run had 1.88 during the outage, which is not explained. The hold is open. |
+| Nothing gave way on 600 machines. But the zone's return raised the leaders' loads from 0.5 to 0.9 for the last 35 s of the run, and the hold at the cut was 67 ms. | The returned replicas [never caught up](bugs/returned-follower-never-catches-up.md). With that fixed, the p99 on 156 machines fell steadily from the return on, and was 1.39 times the steady figure through it. That run had 1.88 during the outage, which is not explained. A regrouping had ended 18 s before the kill, and the p99 was rising before the deploy. The hold is open. |
 | Where each replica has a host to itself, nearly every lead moves once for nothing. The balancer expects a load of 0.3 and gets 0.5, since the host's network is not counted as the leader's own. | Open. |
 
 ## Mistakes

@@ -71,6 +71,7 @@ func (c *Client) postingPath(r *routes, key Key) (*link, *path) {
 		l.search() // A client that only posts has no other reason to.
 		return nil, nil
 	}
+	l.watch() // For a client that only posts, this renews the tickets' date, and leaves a path through a follower.
 	if !p.takesPosts() || l.incarnation != l.nameOf(c.inbox.Name) || !l.relays.ready() {
 		return nil, nil
 	}
@@ -103,7 +104,6 @@ func (c *Client) Post(w Write, leader Leader, posting Posting) bool {
 		l.search()
 		return false
 	}
-	l.watch() // This renews the path, and so the tickets' date, of a client that only posts.
 	ticket, err := l.writes.open(l.incarnation)
 	if err != nil {
 		return false
