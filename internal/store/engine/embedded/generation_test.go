@@ -34,7 +34,7 @@ func TestStoringRestsOnlyWhileTheNextGenerationIsFarFromFull(t *testing.T) {
 	var rests []float64
 	for !m.Full() {
 		rests = append(rests, m.restRatio())
-		must.Pass(t, m.young.add(field.AppendBytes(field.AppendBytes(nil, "k"), make([]byte, 1<<10)), nil, keyRange{}))
+		must.Pass(t, m.young.add(field.AppendBytes(field.AppendBytes(nil, fmt.Sprint("k", len(rests))), make([]byte, 1<<10)), nil, keyRange{}))
 	}
 	if early, half := rests[len(rests)/10], rests[len(rests)/2]; rests[0] != longestRest || early <= 0 || early >= longestRest || half != 0 {
 		t.Errorf("it rests for %v at first, %v at a tenth and %v at half", rests[0], early, half)
