@@ -13,6 +13,8 @@ The smallest clusters that answer are 20 machines of one core, and 36 of two cor
 6. Do transactions whose commits are confirmed by followers survive a real loss of power? A kill keeps the page cache. Six machines and two shards can answer.
 7. With 156 machines near their goals, does anything give way when 200 of 600 vanish at once? Simulation covers the planner, but not the connections or the store's 24 shards.
 8. Is a return still felt once [its replicas catch up](bugs/returned-follower-never-catches-up.md)? It showed on 156 machines, and not on 36.
+9. Does a filled store change a rollout or a zone's loss? On one host the three replicas share a disk and a page cache. The full size has a shard for 25 machines,
+   so 24 machines and one shard of 50 million records can answer, beside the same runs with an empty one.
 
 ## What the runs showed
 
