@@ -19,6 +19,7 @@ var ErrTooLarge = txn.ErrTooLarge
 // Atomically runs body once, as a transaction. That covers every operation on a table or counter
 // that is made with body's ctx, also in the methods that it calls, wherever they run.
 // Transactions are strictly serializable. If body, or a goroutine that it starts, uses the outer ctx instead, it gets an error.
+// Any other goroutine that uses the outer ctx waits until body has returned, so body must not wait for that one.
 //
 //	err := state.Atomically(ctx, func(ctx context.Context) error {
 //		if _, err := Debit.Call(ctx, payment); err != nil {
@@ -45,5 +46,6 @@ func Flush(ctx context.Context) error { return table.Flush(ctx) }
 
 // Outside returns a context that is in no transaction. Use it for a write that must be kept whatever
 // becomes of the transaction, for a Scan, and for work that outlasts the function that starts it.
+// Its work does not wait for the bodies that other goroutines have begun with ctx.
 // It must not use a record that the transaction has written, or it waits until that has timed out.
 func Outside(ctx context.Context) context.Context { return txn.Outside(ctx) }

@@ -86,7 +86,7 @@ func (t *callCleanup) release(err *error) {
 // begin looks for a replica here, or else says why the call is not made.
 func (c *callState) begin(ctx context.Context, m *decl.Method) (err error) {
 	from, ok := ctx.(*frame)
-	if ok && !from.scope.metadata.traced() && !from.scope.timed.Open() && from.scope.txn == nil && !txn.InBody() {
+	if ok && !from.scope.metadata.traced() && !from.scope.timed.Open() && from.scope.txn == nil && !from.scope.request.bodies.NeedCheck() {
 		c.scope = from.scope
 	} else if from, err = c.derive(ctx, m); err != nil {
 		return err
@@ -210,6 +210,9 @@ func (c *callState) enter() *frame {
 	}
 	if c.apart || c.sampled {
 		return nil
+	}
+	if c.counted && txn.EverBody() { // Calls that run side by side must not be one txn.Owner.
+		return &frame{scope: s, at: site.To, depth: c.depth}
 	}
 	if uint(site.Frame) < uint(len(s.frames)) { // as s.frame, without a look at the position
 		return &s.frames[site.Frame]

@@ -58,6 +58,7 @@ type request struct {
 	handler  *frame
 	exchange *relay.Exchange
 	failures failureLog
+	bodies   txn.OpenBodies
 }
 
 // SawUnknown implements outcome.Witness.
@@ -83,10 +84,9 @@ type scope struct {
 	// no call and never looks at its context does not pay for a real one.
 	watched atomic.Pointer[context.Context]
 	// bare is set, with watched, to the whole of a real context that is bare.
-	bare  atomic.Pointer[lifetime.Context]
-	mu    sync.Mutex
-	live  context.Context
-	ended bool
+	bare atomic.Pointer[lifetime.Context]
+	mu   sync.Mutex
+	live context.Context
 	// own follows the lease. It is live itself if the parent is a call from another
 	// process or a caller that waits apart, and otherwise it cancels a standard child
 	// of the parent.
@@ -160,7 +160,7 @@ func (s *scope) watch() context.Context {
 	if s.live != nil {
 		return s.live
 	}
-	if !s.ended {
+	if s.own.Err() == nil {
 		s.own.Follow(s.lease, &s.toLease)
 	}
 	if _, ok := s.parent.(lifetime.Holder); ok {
@@ -189,7 +189,6 @@ func (s *scope) followCaller() {
 func (s *scope) end() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.ended = true
 	s.toLease.Break()
 	s.own.Cancel()
 }
@@ -221,7 +220,7 @@ func (f *frame) AfterFunc(run func()) (stop func() bool) {
 // Value never asks the parent, whose values another process would not have.
 func (f *frame) Value(key any) any {
 	switch key.(type) {
-	case frameKey:
+	case frameKey, txn.OwnerKey:
 		return f
 	case metadataKey:
 		return f.scope.metadata
@@ -242,6 +241,9 @@ func (f *frame) Value(key any) any {
 	}
 	return nil
 }
+
+// OpenBodies implements txn.Owner.
+func (f *frame) OpenBodies() *txn.OpenBodies { return &f.scope.request.bodies }
 
 // frameOf returns the frame that ctx was derived from, or nil.
 func frameOf(ctx context.Context) *frame {

@@ -7,6 +7,7 @@
 - **Fix:** A body sets a profiler label, which its goroutines inherit. They are refused the outer contexts for as long as they live, and no other goroutine is.
   To end the refusal with the body would let a race decide. Another body's context is not refused, so a pool's worker that one body started can serve the next.
 - **What is left:** Nothing ties a body to a goroutine that it did not start, such as an older worker of a pool. `pprof.Do` with a context that is not the body's drops the label.
+  [Such a goroutine now waits for the body.](../outer-context.md)
   A worker that a body started cannot later use that request's plain context.
 - **Cost:** Setting the label takes 0.4 µs and five allocations, and reading it 35 ns, on a shared host. A goroutine with no labels only tests a pointer.
 - **Tests:** `TestNoDescendantOfABodyCanUseTheOuterContext`, `TestOtherGoroutinesShareTheOuterContextWhileABodyRuns`, `TestAWorkerThatOneBodyStartedCanServeAnother`, `TestAProgramsOwnLabelsDoNotHideABody`.

@@ -16,6 +16,7 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell/internal/agent/table"
+	"github.com/placewell/placewell/internal/agent/txn"
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/store/memory"
 	"github.com/placewell/placewell/internal/store/walk"
@@ -122,7 +123,8 @@ func (s *Store) deploy(tables []Table, consent schema.Consent) *Version {
 	session := table.NewSession(table.Config{Store: s.memory, Version: number, Tables: append([]Table{}, tables...)})
 	session.SetPolicy(new(s.catalog.Policy(number)))
 	s.t.Cleanup(session.Close)
-	version := &Version{context.WithValue(s.t.Context(), table.SessionKey{}, session), session, slices.Clone(tables)}
+	ctx := context.WithValue(s.t.Context(), txn.OwnerKey{}, new(txn.OpenBodies))
+	version := &Version{context.WithValue(ctx, table.SessionKey{}, session), session, slices.Clone(tables)}
 	s.versions = append(s.versions, version)
 	s.restartExpiry()
 	return version

@@ -52,10 +52,14 @@ func enterSession(ctx context.Context, write bool) (operation, error) {
 }
 
 func (s *Session) enter(ctx context.Context, write bool) (operation, error) {
-	o := operation{Session: s, txn: txn.Of(ctx)}
 	if err := txn.CheckContext(ctx); err != nil {
-		return o, err
+		return operation{Session: s}, err
 	}
+	return s.enterChecked(ctx, write)
+}
+
+func (s *Session) enterChecked(ctx context.Context, write bool) (operation, error) {
+	o := operation{Session: s, txn: txn.Of(ctx)}
 	if s.config.Begun != nil {
 		o.Charge = s.config.Begun(ctx, write)
 	}

@@ -110,7 +110,7 @@ func Consume(ctx context.Context, t *queue.Task, body func(context.Context) erro
 		}
 		return nil, nil
 	}
-	return Atomically(ctx, func(ctx context.Context) error {
+	return Transact(ctx, func(ctx context.Context) error {
 		s, err := enterSession(ctx, true)
 		if err == nil {
 			deletion := kv.Rider{Kind: kv.StepSwap, Write: kv.Write{Key: t.Key(), If: t.Revision, Delete: true}}

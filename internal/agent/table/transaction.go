@@ -17,12 +17,21 @@ func Atomically(ctx context.Context, body func(context.Context) error) error {
 	if outer := txn.Of(ctx); outer != nil {
 		return nest(ctx, outer, body)
 	}
+	return startTransaction(ctx, func(ctx context.Context, scope *txn.Scope) error { return scope.Run(ctx, body) })
+}
+
+// Transact is Atomically for the runtime's own use. The program never sees ctx, so that needs no guard.
+func Transact(ctx context.Context, body func(context.Context) error) error {
+	return startTransaction(ctx, func(ctx context.Context, scope *txn.Scope) error { return body(txn.With(ctx, scope)) })
+}
+
+func startTransaction(ctx context.Context, work func(context.Context, *txn.Scope) error) error {
 	s, err := enterSession(ctx, true)
 	s.end()
 	if err != nil {
 		return fmt.Errorf("starting a transaction: %w", err)
 	}
-	return s.transact(ctx, func(ctx context.Context, scope *txn.Scope) error { return scope.Run(ctx, body) })
+	return s.transact(ctx, work)
 }
 
 // transact runs work in a new transaction, and decides that.
@@ -39,7 +48,7 @@ func (o *operation) transact(ctx context.Context, work func(context.Context, *tx
 	result := work(ctx, scope)
 	returned = true
 
-	commit, err := enterSession(ctx, true)
+	commit, err := o.enterChecked(ctx, true) // It has locks, so it must wait for no other body.
 	defer commit.end()
 	scope.Close()
 	if err != nil {

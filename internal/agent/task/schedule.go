@@ -129,7 +129,7 @@ func (r *Runner) advanceSchedule(ctx context.Context, record kv.Record, due time
 	for next := due; !next.IsZero() && !next.After(now.Time()); next = r.Schedule.Next(next) {
 		due = next
 	}
-	return table.Atomically(ctx, func(ctx context.Context) error {
+	return table.Transact(ctx, func(ctx context.Context) error {
 		var won bool
 		err := txn.Of(ctx).Do(ctx, kv.Writer{Version: r.Version}, w.Key, func(op *txn.Op) (err error) {
 			_, won, err = op.Swap(w)

@@ -229,9 +229,9 @@ func TestCallsSideBySideLoseNoUpdateOfOneRecord(t *testing.T) {
 func TestEveryAuditBesideTransfersFindsTheWholeSum(t *testing.T) {
 	inEachLayout(t, func(t *testing.T, p *placewelltest.Program) {
 		insist := func(body func(context.Context) error) {
-			err := state.Atomically(p.Context(), body)
+			err := state.Atomically(state.Outside(p.Context()), body)
 			for errors.Is(err, state.ErrAborted) {
-				err = state.Atomically(p.Context(), body)
+				err = state.Atomically(state.Outside(p.Context()), body)
 			}
 			wantError(t, err, nil)
 		}

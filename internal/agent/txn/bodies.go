@@ -51,16 +51,23 @@ func (s *Scope) Run(ctx context.Context, body func(context.Context) error) error
 	}
 	from := origin{ctx.Value(outcome.WitnessKey{}), ctx.Value(Key{})}
 	s.around = lastScope(from.outer)
+	if owner, ok := ctx.Value(OwnerKey{}).(Owner); ok {
+		defer s.open(owner, from).close(ctx)
+	}
 	defer goroutine.CurrentLabels().Restore()
 	return body(With(bodies.Set(ctx, from), s))
 }
+
+// EverBody reports whether the process has begun a body.
+func EverBody() bool { return everBody.Load() }
 
 // InBody reports whether the calling goroutine runs a body, or descends from one.
 func InBody() bool { return everBody.Load() && hasBody() }
 
 func hasBody() bool { return bodies.Get() != nil }
 
-// CheckContext returns an error if the calling goroutine is InBody, and ctx is from outside that.
+// CheckContext comes before each step. It returns an error if the calling goroutine is InBody, and ctx is from outside that.
+// If ctx is from outside the open body of another goroutine, it waits for that.
 func CheckContext(ctx context.Context) error {
 	if !everBody.Load() {
 		return nil
@@ -68,7 +75,7 @@ func CheckContext(ctx context.Context) error {
 	if from := bodies.Get(); from != nil && from.isOuter(ctx) {
 		return errOuterContext
 	}
-	return nil
+	return awaitBodies(ctx)
 }
 
 func (o *origin) isOuter(ctx context.Context) bool {

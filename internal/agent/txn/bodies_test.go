@@ -104,13 +104,14 @@ func TestOtherGoroutinesShareTheOuterContextWhileABodyRuns(t *testing.T) {
 				<-begun
 				result <- errors.Join(write(shared), call(shared, near, write), call(shared, far, write), state.Atomically(shared, write))
 			}()
-			return state.Atomically(shared, func(context.Context) error {
-				close(begun)
-				return <-result
+			err := state.Atomically(shared, func(ctx context.Context) error {
+				begun <- struct{}{}
+				return call(ctx, far, write)
 			})
+			return errors.Join(err, <-result)
 		}
 		wantError(t, errors.Join(part(p.Context()), call(p.Context(), near, part), state.Atomically(p.Context(), part)), nil)
-		wantBalances(p.Context(), t, map[string]int{"beside": 12})
+		wantBalances(p.Context(), t, map[string]int{"beside": 15})
 	})
 }
 

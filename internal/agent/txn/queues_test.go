@@ -70,7 +70,7 @@ func TestAnOverloadedRecordGoesOnCommitting(t *testing.T) {
 		for range 100 {
 			all.Go(func() {
 				var lockErr error
-				err := state.Atomically(ctx, func(ctx context.Context) error {
+				err := state.Atomically(state.Outside(ctx), func(ctx context.Context) error {
 					defer time.Sleep(500 * time.Millisecond)
 					lockErr = accounts.Delete(ctx, "hot")
 					lockErr = errors.Join(lockErr, state.Flush(ctx))
