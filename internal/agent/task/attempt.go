@@ -51,7 +51,7 @@ func (a *attempt) run(serving context.Context) {
 			return err
 		})
 	case !a.Atomic:
-		a.record(serving, func(ctx context.Context) error { return queue.Delete(ctx, a.Store, &a.task) })
+		a.record(serving, func(ctx context.Context) error { return queue.Delete(ctx, a.Store, a.Version, &a.task) })
 	}
 }
 

@@ -99,7 +99,7 @@ func firstDue(ctx context.Context, store kv.Store, kinds []*Kind) (first time.Ti
 func takeFailures(ctx context.Context, store kv.Store, kinds []*Kind) (failures error) {
 	for _, k := range kinds {
 		err := queue.Selection{Kind: k.Name, State: queue.Failed}.Each(ctx, store, func(t queue.Task) bool {
-			failures = errors.Join(failures, fmt.Errorf("task %s gave up after attempt %d: %s", k.Name, t.Attempts, t.Cause), queue.Delete(ctx, store, &t))
+			failures = errors.Join(failures, fmt.Errorf("task %s gave up after attempt %d: %s", k.Name, t.Attempts, t.Cause), queue.Delete(ctx, store, 0, &t))
 			return true
 		})
 		failures = errors.Join(failures, err)

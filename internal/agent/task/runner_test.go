@@ -160,6 +160,20 @@ func TestAnAttemptThatHangsIsLostAndRepeatedOnlyAsAsked(t *testing.T) {
 	})
 }
 
+// A restore raises the floor, and may have undone the writes of an attempt that is still running.
+func TestAnAttemptThatOutlastsARestoreDoesNotEndItsTask(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		f.start(1, 1, 30*time.Second)
+		f.send(1, "undone")
+		f.expect(time.Second, "undone on v1")
+		f.cutTo.Store(3)
+		must.Pass(f, f.Store.(*memory.Store).RaiseFloor(f.Context(), 2))
+		f.start(1, 3, 0)
+		f.expect(2*time.Minute, "")
+		f.expectBacklog(queue.Backlog{Failed: 1})
+	})
+}
+
 func TestATaskThatIsCommittedLongAfterItsTimeStillRunsSoon(t *testing.T) {
 	withFleet(t, func(f *fleet) {
 		f.start(1, 1, 0)

@@ -123,8 +123,8 @@ func Change(ctx context.Context, store kv.Store, version uint64, from, to *Task)
 	return kv.Rename(ctx, store, kv.Writer{Version: version}, from.Key(), to.Key(), to.Value)
 }
 
-// Delete deletes a task's record, if it is still there. No version is too old for that.
-func Delete(ctx context.Context, store kv.Store, t *Task) error {
-	_, _, err := store.Swap(ctx, kv.Write{Key: t.Key(), Always: true, Delete: true})
+// Delete deletes a task's record, if it is still there. Version is the writer's: a restore may have undone the work of one below the floor.
+func Delete(ctx context.Context, store kv.Store, version uint64, t *Task) error {
+	_, _, err := store.Swap(ctx, kv.Write{Key: t.Key(), Always: true, Delete: true, Version: version})
 	return err
 }
