@@ -80,6 +80,8 @@ type Agent struct {
 	session *table.Session
 	// data is the store as the program's own operations use it.
 	data kv.Store
+	// instants travel with each remote call and its reply, so that a restore keeps writes in their order.
+	instants kv.Clock
 	// samplers is indexed by route.
 	samplers []timing.Sampler
 	lease    processLease
@@ -133,6 +135,7 @@ func New(config Config) *Agent {
 	a.stopping, a.stop = context.WithCancel(context.Background())
 	a.versionState.Store(newVersionState(a.stopping, config.Version))
 	a.data = txn.WatchQueues(config.Store, &a.notices)
+	a.instants = kv.ClockOf(config.Store)
 	a.session = table.NewSession(table.Config{
 		Store: a.data, Version: config.Version, Gate: a.gate, Begun: beginOperation, Author: a.authorOf, TaskClock: config.TaskDriver.Clock(),
 	})

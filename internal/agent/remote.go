@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"encoding/binary"
 	"errors"
 	"sync/atomic"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/travel"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/route"
+	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/buffer"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -63,7 +65,7 @@ func (c *callState) appendHeader(buf []byte) (_ []byte, err error) {
 	s, e := c.scope, c.scope.versionState()
 	h := header{
 		route: c.site.Node.Route.Index, method: int(c.site.Method), version: e.version, cut: e.cut.Load(),
-		depth: c.depth, chain: s.request.chain, deadline: rpc.Stamp(s.parent.Deadline()),
+		depth: c.depth, chain: s.request.chain, deadline: rpc.Stamp(s.parent.Deadline()), instant: s.agent.instants.Instant(),
 		metadata: s.metadata, span: s.metadata.encodedSpan(), requestID: s.request.failures.id, timed: c.cleanup.timed != nil,
 	}
 	if s.txn != nil {
@@ -110,10 +112,11 @@ func (s *scope) send(target route.Target, request []byte, room *buffer.Buffer, t
 		return nil, route.MachineOf(err), s.explain(err)
 	}
 	reply := room.B[size:]
-	if len(reply) == 0 {
-		return nil, "", outcome.Unknown("the reply was empty")
+	if len(reply) < replyEndSize {
+		return nil, "", outcome.Unknown("the reply was cut short")
 	}
-	body, flags := reply[:len(reply)-1], reply[len(reply)-1]
+	body, flags := reply[:len(reply)-replyEndSize], reply[len(reply)-1]
+	a.instants.Witness(kv.Instant(binary.LittleEndian.Uint64(reply[len(body):])))
 	if timed != nil {
 		var ok bool
 		if body, ok = timed.CutFrom(body); !ok {

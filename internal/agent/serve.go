@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
 
 	"github.com/placewell/placewell/internal/agent/goroutine"
@@ -38,6 +39,7 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte) ([]byte, e
 		return nil, outcome.Refused("%w", err)
 	}
 	rpc.KeepDeadline(ctx, h.deadline)
+	a.instants.Witness(h.instant)
 	e := a.enter(h.version, h.cut)
 	if e == nil {
 		return nil, outcome.Refused("this process has not heard of version %d", h.version)
@@ -111,6 +113,7 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte) ([]byte, e
 	if h.timed {
 		result = served.scope.timed.AppendTo(result)
 	}
+	result = binary.LittleEndian.AppendUint64(result, uint64(a.instants.Instant()))
 	return append(result, flags), nil
 }
 

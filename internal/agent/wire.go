@@ -6,6 +6,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/spans"
 	"github.com/placewell/placewell/internal/base/field"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 // opCall is the rpc operation of a module call. Both ends are one build, which
@@ -13,7 +14,7 @@ import (
 const opCall = 16
 
 // header comes before the argument of a call, as unsigned varints and strings:
-// route + 1, method, version, cut and timed, depth, the chain, the deadline, the number
+// route + 1, method, version, cut and timed, depth, the chain, the deadline, the instant, the number
 // of metadata pairs, the pairs, the span, the request's ID, and the transaction if there is one.
 type header struct {
 	route, method int
@@ -25,6 +26,7 @@ type header struct {
 	chain chain
 	// deadline is an rpc.Stamp.
 	deadline int64
+	instant  kv.Instant
 	metadata *metadata
 	// span is the encoding of the caller's, if it has one.
 	span      string
@@ -35,7 +37,7 @@ type header struct {
 	txn []byte
 }
 
-// The flags in the last byte of a reply. Before it come the result or error, a transaction's report, and a timed call's times.
+// The flags in the last byte of a reply. Before it come the result or error, a transaction's report, a timed call's times, and an instant.
 const (
 	replyError = 1 << iota
 	replySawUnknown
@@ -44,12 +46,15 @@ const (
 	replyUndeclared
 )
 
+// replyEndSize is that of the instant and the flags.
+const replyEndSize = 8 + 1
+
 var errBadHeader = errors.New("malformed call")
 
 func (h header) append(buf []byte) []byte {
 	values := h.metadata.all()
 	buf = field.AppendUints(buf, uint64(h.route+1), uint64(h.method), h.version, field.Flags(h.cut, h.timed, h.txn != nil))
-	buf = field.AppendUints(buf, uint64(h.depth), h.chain.tree, h.chain.entries, uint64(h.deadline), uint64(len(values)))
+	buf = field.AppendUints(buf, uint64(h.depth), h.chain.tree, h.chain.entries, uint64(h.deadline), uint64(h.instant), uint64(len(values)))
 	for key, value := range values {
 		buf = field.AppendBytes(field.AppendBytes(buf, key), value)
 	}
@@ -67,6 +72,7 @@ func parseHeader(request []byte, program *control.Program) (header, []byte, erro
 	var inTxn bool
 	in.Flags(&h.cut, &h.timed, &inTxn)
 	h.depth, h.chain, h.deadline = in.Int(maxDepth), chain{tree: in.Uint(), entries: in.Uint()}, int64(in.Uint())
+	h.instant = kv.Instant(in.Uint())
 	var size int
 	if pairs := in.Int(maxMetadata + 1); pairs > 0 {
 		h.metadata = &metadata{values: map[string]string{}}
