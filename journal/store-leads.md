@@ -57,3 +57,26 @@ The simulation had left that out. With it, 16 leads moved 91 times in five minut
 
 On the same machines that gave 47 moves, and a p99 through the rollout of 878 ms in place of 2,717. Most of those moves went back to an earlier host, for a gain just over the margin.
 A host that has lost a lead within the hour must therefore now lower the load by 35% as well. Asking that of every move kept leads from spreading.
+
+## Load that only a leader has
+
+On real machines with a host for each replica, nearly every lead moved once for nothing: the rule expected a load of 0.3, and got 0.5. It took the load that follows a lead to be at most the follower's own
+multiple of its CPU, and at most 1.5 times the leader's. But only a leader gets the clients' many small packets. The simulation had given both the same multiple.
+
+The table has the moves of 24 leads on 72 hosts of six cores, through a ramp and two minutes at peak, as the mean of ten seeds. No host has a fault, and their speeds are within 20% of the mean.
+The real runs' readings were not kept, so the columns try several multiples for the clients' packets. Each has a leader's own cores, and that multiple.
+
+| option | 1, 1.2 | the same, with three times the noise | 1, 1.8 | 0.7, 2.5 | 0.6, 3.2 |
+| --- | --- | --- | --- | --- | --- |
+| As it was | 5.5 | 9.8 | 54 | 62 | 94 |
+| One multiple for leaders and another for followers ([patch](patches/leads-two-multiples.patch)) | 0 | 9.8 | 48 | 62 | 94 |
+| What most leaders' hosts have over their followers' goes with a lead, up to 0.3 of a host | 0 | 0.4 | 7.1 | 1.0 | 9.8 |
+| **The same, up to 0.4 (kept)** | 0 | 0.4 | 0 | 0 | 0.3 |
+| As it was, with speeds that differ by a factor of two | 8.6 | 11 | 55 | 64 | 89 |
+| The kept rule, with those speeds | 0.1 | 3.1 | 3.3 | 2.1 | 5.8 |
+
+We expected the second row to be the fix, but the bound of 1.5 mattered more than the follower's multiple. Raising that bound was not built: an idle leader's multiple is mostly noise, and would pin a busy leader to a slow host.
+The kept rule measures cores, and no multiple. At first it had no estimate while one of two leads was moving, and the other lead then moved too. It now keeps the last estimate for that time.
+
+**Limits.** One leader cannot be compared with another, so a store of one shard moves as it did. If most leaders are on hosts that are equally slow, up to 0.4 of that load is taken for the cost of leading,
+so they leave later than they did. The rule has been tried only in the simulation and on one host.

@@ -18,6 +18,8 @@ type forecast struct {
 	leastCores float64
 	// usualSideLoad is the median leader's.
 	usualSideLoad float64
+	// leastSideCores is the least side load that a lead is taken to bring along.
+	leastSideCores float64
 	// extra is, for each host, the cores that its readings do not show: what is set aside for
 	// leads that use less than leastCores, and what the chosen moves bring or take.
 	extra map[*host]float64
@@ -25,7 +27,8 @@ type forecast struct {
 	own map[*host]float64
 }
 
-func newForecast(now clock.Time, groups [][]*server) *forecast {
+// newForecast is given the leastSideCores of the step before.
+func newForecast(now clock.Time, groups [][]*server, lastSideCores float64) *forecast {
 	f := &forecast{now: now, groups: groups, extra: map[*host]float64{}, own: map[*host]float64{}}
 	cores, servers := 0, 0
 	for _, group := range groups {
@@ -35,7 +38,9 @@ func newForecast(now clock.Time, groups [][]*server) *forecast {
 			servers += min(s.usage.Cores, 1)
 		}
 	}
-	f.leastCores = leastCost * float64(cores) / float64(max(servers, 1))
+	averageCores := float64(cores) / float64(max(servers, 1))
+	f.leastCores = leastCost * averageCores
+	f.leastSideCores = min(f.usualExcess(lastSideCores), mostExcess*averageCores)
 	var sideLoads []float64
 	for _, group := range groups {
 		if leader := leaderOf(group); leader != nil {
@@ -45,11 +50,47 @@ func newForecast(now clock.Time, groups [][]*server) *forecast {
 			}
 		}
 	}
-	if len(sideLoads) > 0 {
-		slices.Sort(sideLoads)
-		f.usualSideLoad = sideLoads[(len(sideLoads)-1)/2]
-	}
+	f.usualSideLoad = lowerMedian(sideLoads)
 	return f
+}
+
+// usualExcess returns the cores of side load, for each lead, by which the median leader's host exceeds
+// its followers' hosts. Only a leader gets the clients' many packets, so a follower's load does not
+// foretell this. With one host that leads, it cannot be told from a fault of that host, and is 0.
+// While too few leaders have been watched for long enough, it stays at last.
+func (f *forecast) usualExcess(last float64) float64 {
+	byHost, fallback := map[*host][]float64{}, 0.0
+	for _, group := range f.groups {
+		leader := leaderOf(group)
+		if leader == nil || !leader.watchedFor(f.now, shortWindow) {
+			fallback = last
+			continue
+		}
+		excess := 0.0
+		for _, s := range group {
+			if s.watchedFor(f.now, shortWindow) {
+				excess = max(excess, f.sideCores(leader)-f.sideCores(s))
+			}
+		}
+		byHost[leader.host] = append(byHost[leader.host], excess)
+	}
+	if len(byHost) < 2 {
+		return fallback
+	}
+	var perLead []float64
+	for _, excesses := range byHost {
+		perLead = append(perLead, slices.Max(excesses)/float64(len(excesses)))
+	}
+	return lowerMedian(perLead)
+}
+
+// lowerMedian returns 0 if there are no values.
+func lowerMedian(values []float64) float64 {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
 }
 
 // cost returns the cores that a follower would use in addition, if it led.
@@ -57,19 +98,25 @@ func (f *forecast) cost(leader, follower *server) float64 {
 	return max(max(leader.usage.Own, f.leastCores)-follower.usage.Own, 0)
 }
 
-// sideLoad returns the load of a server's host beyond its servers' own CPU, as a multiple of that.
+// sideCores returns the side load of a server's host, which is its load beyond its servers' own CPU.
 // The kernel and the network work for a server too, and a busier host is stalled more.
+func (f *forecast) sideCores(s *server) float64 {
+	return max(s.median(f.now)*float64(s.usage.Cores)-f.own[s.host], 0)
+}
+
+// sideLoad is sideCores as a multiple of the servers' own CPU.
 func (f *forecast) sideLoad(s *server) float64 {
 	if f.own[s.host] == 0 {
 		return 0
 	}
-	return min(max(s.median(f.now)*float64(s.usage.Cores)/f.own[s.host]-1, 0), mostSideLoad)
+	return min(f.sideCores(s)/f.own[s.host], mostSideLoad)
 }
 
 // sideCost returns the cores of side load that a lead takes along. That is as much as most leaders
 // have, since what one has beyond that is its host's fault. The follower's bounds it where leaders are few.
 func (f *forecast) sideCost(leader, follower *server) float64 {
-	return min(f.usualSideLoad, f.sideLoad(follower)) * max(leader.usage.Own-follower.usage.Own, 0)
+	inProportion := min(f.usualSideLoad, f.sideLoad(follower)) * (leader.usage.Own - follower.usage.Own)
+	return max(inProportion, f.leastSideCores)
 }
 
 // bestMove returns the move that lowers a shard's load the most, if any does by the margin.

@@ -33,6 +33,9 @@ const (
 	leastCost = 0.25
 	// mostSideLoad bounds the load that is taken to follow a lead beside its own CPU, as a multiple of that.
 	mostSideLoad = 1.5
+	// mostExcess bounds, as a share of an average host, the load that is put down to leading because most
+	// leaders have it. So leads still leave when most of them are on hosts that are plainly slow.
+	mostExcess = 0.4
 	// stallWeight counts time in which a server cannot run as worse than time in which it works.
 	stallWeight = 2
 	// A lost lead is remembered for firstMemory. Each loss after that makes that memoryGrowth
@@ -64,6 +67,8 @@ type Balancer struct {
 	servers map[string]*server // by address
 	hosts   map[string]*host   // by name
 	leaders map[int]*server    // the last that each shard was seen to have
+
+	leastSideCores float64 // of the last forecast
 }
 
 type server struct {
@@ -98,7 +103,8 @@ type reading struct {
 // now. It should be called about once a second. A move that fails needs no report.
 func (b *Balancer) Step(now clock.Time, shards [][]string, usage map[string]kv.Usage) (moves []Move) {
 	groups := b.observe(now, shards, usage)
-	f := newForecast(now, groups)
+	f := newForecast(now, groups, b.leastSideCores)
+	b.leastSideCores = f.leastSideCores
 	for {
 		move, found := f.bestMove()
 		if !found {
@@ -129,7 +135,7 @@ func (b *Balancer) Short(now clock.Time) (shards []int) {
 // observe records the readings, and returns each shard's servers. It forgets all others.
 func (b *Balancer) observe(now clock.Time, shards [][]string, usage map[string]kv.Usage) [][]*server {
 	known := *b
-	*b = Balancer{known.Unfit, map[string]*server{}, map[string]*host{}, map[int]*server{}}
+	*b = Balancer{known.Unfit, map[string]*server{}, map[string]*host{}, map[int]*server{}, known.leastSideCores}
 	groups := make([][]*server, len(shards))
 	for shard, addresses := range shards {
 		for _, address := range addresses {

@@ -32,6 +32,8 @@ type world struct {
 	noise    float64
 	// network is the CPU that a server's packets take beside its own, as a multiple of that. With it, late timers rise with the load.
 	network float64
+	// clients is the same for the packets that only a leader has, which are those of its clients.
+	clients float64
 	moves   int
 }
 
@@ -70,6 +72,9 @@ func (w *world) wanted(h int) float64 {
 	for shard, seats := range w.seats {
 		if slices.Contains(seats, h) {
 			share += (1 + w.network) * w.own(shard, h) / float64(w.hosts[h].cores)
+		}
+		if w.leaders[shard] == h {
+			share += w.clients * w.own(shard, h) / float64(w.hosts[h].cores)
 		}
 	}
 	return share
