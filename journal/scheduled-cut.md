@@ -192,3 +192,38 @@ The last row is a loss. There one process plays all the gateways, and its replie
 having machines of their own, and it has not been measured on 600 real ones. With three managers, or packets over 50 µs, the goal of 20 ms is still missed.
 
 Five of six mutants of the countdown are caught within 26 seeds. The sixth, an answer about a later cut, survived 20,000, and has a test of its own.
+
+## Hosts that stall
+
+**Problem.** With followers counting down, the longest hold was still 67 ms on 600 real machines, 15 to 54 on 156, and 4 to 7 on 20. Those hosts stop for tens of milliseconds at a time.
+We suspected that one slow machine, or one late answer, lengthened every gateway's hold.
+
+**What the hold depends on.** A gateway is closed for 0.4 of the time by which the leader's last reading for it preceded the cut, plus the delays of that answer. It keeps the best
+bounds that it has had, so a late answer never loosens them, and it waits for no other gateway. The reported figure is the longest time from a request's arrival to its admission, at any gateway.
+So it includes any stall of that gateway's host which begins while it is closed. With 150 hosts that are each closed for 13 ms, one nearly always does.
+
+The simulation was given such stalls, and measured holds as a gateway does, at 417 requests/s ([patch](patches/cut-stalls.patch)). Messages take 1 ms, a manager takes 40 µs a packet, and clocks are up to 10% off.
+Four gateways share a host. The shares of time stalled are the stolen shares of two real runs; the stalls' length of 10 to 60 ms is an assumption. A cell has the median gateway's hold and then the longest, in ms, as the medians
+of 11 cuts. The range of the longest is in brackets. [All the rows](runs/cut-stalls.txt) are kept.
+
+| 600 gateways, 4 followers | followers wait for the leader | **followers keep bounds** (kept) |
+| --- | --- | --- |
+| no stall | 13, 20 (15 to 22) | 12, 16 (14 to 17) |
+| one gateway stalls for 50 ms | 13, 56 (50 to 59) | 12, 54 (50 to 60) |
+| one follower does | 13, 21 (20 to 29) | 12, 20 (15 to 23) |
+| the leader does | 18, 33 (19 to 45) | 14, 18 (15 to 28) |
+| gateways' hosts are stalled 4% of the time | 13, 52 (28 to 68) | 11, 50 (27 to 68) |
+| 9% of the time | 12, 63 (48 to 82) | 11, 63 (48 to 73) |
+| 9%, with 104 gateways and 2 followers | 6, 36 (8 to 53) | 6, 17 (6 to 52) |
+| 9%, with 20 gateways, which ask the leader | 1, 3 (2 to 10) | the same |
+
+So the gateways' own stalls are enough to give the real figures at all three sizes, and they do not lengthen the other gateways' holds. The real runs kept only the longest hold, so this is a match and not a proof.
+
+**What was changed.** One machine did lengthen every hold: the leader, for whom each follower waited. A follower now keeps the bounds that the leader last gave it, answers from them at once, and tightens them
+every 1.5 ms while it is asked. We had thought that this would apply the margin for drift twice, and that was wrong. The assumption bounds every clock against true time, so a shrunk or stretched duration
+may be counted partly on the follower's clock and partly on the gateway's. The follower only subtracts what has passed. It forgets its bounds after 300 ms, since a new log may use a version's number again.
+
+No message changed, and neither did the leader or the node. In two runs of three, the simulation now has one or two followers that batch as v0.6.0's do. Four new mutants of the follower's arithmetic are each caught within 8 seeds.
+
+**What was not.** The longest hold will stay near the length of a stall on such hosts, so the goal of 20 ms is still missed there. A request that arrives just before its host stops waits out the stall with or without a cut.
+Only a gateway that is never closed would keep the stall out of the figure, and the promise of no going back rules that out. Subtracting stalls would improve the figure and no request, so we left them in.

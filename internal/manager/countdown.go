@@ -3,7 +3,6 @@ package manager
 import (
 	"context"
 	"sync"
-	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/base/outcome"
@@ -20,7 +19,7 @@ func (m *manager) countdown(ctx context.Context, green control.Version) (lease.C
 	if m.leaderState.Load() != nil {
 		return m.ownCountdown(ctx, green)
 	}
-	return m.countdowns.join(ctx, green)
+	return m.countdowns.answer(ctx, green)
 }
 
 // ownCountdown needs no quorum round, since the cut has committed.
@@ -38,48 +37,42 @@ func (m *manager) ownCountdown(_ context.Context, green control.Version) (lease.
 	return countdown, nil
 }
 
-// countdownBatcher passes the leader's countdowns on. A batch answers only the requests that
-// came before it began, so the leader's clock is read between each one's send and its receipt.
-type countdownBatcher struct {
+// countdownFollower gives a lease.Follower its clock and its connection to the leader.
+type countdownFollower struct {
 	leaders *rpc.Pool
 	leader  func() string
 
-	mu sync.Mutex
-	// next holds the batches that have yet to begin, and latest is when the last of them will.
-	next   map[control.Version]*countdownBatch
-	latest time.Time
+	mu     sync.Mutex
+	bounds lease.Follower
 }
 
-type countdownBatch struct {
-	done      chan struct{}
-	countdown lease.Countdown
-	err       error
-}
-
-func (c *countdownBatcher) join(ctx context.Context, green control.Version) (lease.Countdown, error) {
+// answer waits for the leader only if it has no bounds on green's cut.
+func (c *countdownFollower) answer(ctx context.Context, green control.Version) (lease.Countdown, error) {
 	c.mu.Lock()
-	batch := c.next[green]
-	if batch == nil {
-		batch = &countdownBatch{done: make(chan struct{})}
-		wait := min(max(time.Until(c.latest)+lease.RoundEvery, 0), lease.RoundEvery)
-		c.next[green], c.latest = batch, time.Now().Add(wait)
-		time.AfterFunc(wait, func() { c.run(batch, green) })
-	}
+	now := clock.Now()
+	countdown, known := c.bounds.Countdown(now, green)
+	due := c.bounds.Ask(now)
 	c.mu.Unlock()
-	select {
-	case <-batch.done:
-		return batch.countdown, batch.err
-	case <-ctx.Done():
-		return lease.Countdown{}, outcome.Refused("%w", ctx.Err())
+	if !known {
+		return c.askLeader(ctx, green)
 	}
+	if due {
+		// A failure only leaves the bounds as loose as they are.
+		go func() { _, _ = c.askLeader(context.Background(), green) }()
+	}
+	return countdown, nil
 }
 
-func (c *countdownBatcher) run(batch *countdownBatch, green control.Version) {
-	defer close(batch.done)
-	c.mu.Lock()
-	delete(c.next, green)
-	c.mu.Unlock()
-	ctx, cancel := context.WithTimeout(context.Background(), lease.Lead)
+func (c *countdownFollower) askLeader(ctx context.Context, green control.Version) (lease.Countdown, error) {
+	ctx, cancel := context.WithTimeout(ctx, lease.Lead)
 	defer cancel()
-	batch.countdown, batch.err = lease.Count.CallPooled(ctx, c.leaders, c.leader(), green)
+	sent := clock.Now()
+	countdown, err := lease.Count.CallPooled(ctx, c.leaders, c.leader(), green)
+	if err != nil {
+		return lease.Countdown{}, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.bounds.Take(sent, clock.Now(), green, countdown)
+	return countdown, nil
 }

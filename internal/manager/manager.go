@@ -93,7 +93,7 @@ type manager struct {
 	directory  *directory
 	sightings  sightings
 	tunnels    tunnel.Server
-	countdowns countdownBatcher
+	countdowns countdownFollower
 	// resigned is when watchPaths last gave up the lead.
 	resigned time.Time
 	// leaderState is nil unless this manager leads.
@@ -111,7 +111,7 @@ func Run(ctx context.Context, config Config) error {
 	m.tunnels.Dialer, m.tunnels.Leader = m.Dialer, m.followed
 	m.countdowns.leaders = rpc.NewPool(m.Dialer, rpc.Target{Role: pki.Manager, Service: countdownService, ByName: true})
 	defer m.countdowns.leaders.Close()
-	m.countdowns.leader, m.countdowns.next = m.followed, map[control.Version]*countdownBatch{}
+	m.countdowns.leader = m.followed
 	var err error
 	if m.blobs, err = blob.Open(filepath.Join(m.Dir, "binaries")); err != nil {
 		return err

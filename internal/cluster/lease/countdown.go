@@ -12,12 +12,7 @@ import (
 // gateway needs one answer in the last few milliseconds. A countdown gives that answer cheaply.
 //
 // It states only the instant of a cut that has committed, which no later leader can change,
-// so it needs no quorum round. It names no holder, so one reading of the leader's clock
-// serves every request that was sent before that reading, and followers can pass it on.
-
-// RoundEvery is the least time between a follower's own countdowns. It does not wait for one
-// to be answered before it begins the next, so that a late answer delays few holders.
-const RoundEvery = 1500 * time.Microsecond
+// so it needs no quorum round. It names no holder, so followers can pass it on.
 
 // delegateFrom is the size of fleet from which countdowns go to followers. That costs a
 // round trip more, and divides the work among them.

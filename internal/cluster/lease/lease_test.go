@@ -127,3 +127,25 @@ func TestACountdownIsOnlyForTheLatestCut(t *testing.T) {
 		t.Errorf("a countdown to the earlier cut: %v; to the latest: %v", earlier, latest)
 	}
 }
+
+// The simulation's cuts are too far apart to show this, and it never uses a number twice.
+func TestAFollowerDoesNotTakeOneCutForAnother(t *testing.T) {
+	const first = clock.Time(time.Hour)
+	for name, next := range map[string]struct {
+		green control.Version
+		at    clock.Time
+	}{
+		"the next version":            {3, first + 1},
+		"the same number, used again": {2, first.Add(Lead)},
+	} {
+		var f Follower
+		f.Take(first, first, 2, Countdown{})
+		if c, ok := f.Countdown(next.at, next.green); ok {
+			t.Errorf("%s: without asking the leader, it answers %+v", name, c)
+		}
+		f.Take(next.at, next.at+10, next.green, Countdown{For: 900, After: 1100})
+		if c, ok := f.Countdown(next.at+100, next.green); !ok || c != (Countdown{For: 800, After: 1010}) {
+			t.Errorf("%s: it answers %+v, %v", name, c, ok)
+		}
+	}
+}

@@ -76,6 +76,36 @@ func TestHoldsWithSlowFollowers(t *testing.T) {
 	}
 }
 
+// Followers go on answering from the leader's last word, which is fresher than most gateways' own.
+// A gateway or a follower that stalls hardly matters to the others.
+func TestOneStallAtACutHoldsTheOtherGatewaysBriefly(t *testing.T) {
+	t.Parallel()
+	const machines, ahead, stall, goal = 100, 30 * time.Millisecond, 60 * time.Millisecond, 20 * time.Millisecond
+	for name, victim := range map[string]func(*world) *host{
+		"the leader": func(w *world) *host { return w.log.leader.host },
+		"a follower": func(w *world) *host { return w.followers[0].host },
+		"a gateway":  func(w *world) *host { return w.nodes[0].host },
+	} {
+		w := newWorld(1, length, machines)
+		w.runFor(time.Minute, w.deploy(false))
+		w.runFor(length, nil)
+		w.deploy(false)
+		l := w.log.leader
+		w.runFor(time.Minute, func() bool { return l.driver.State().Serving.Version == 2 })
+		w.runFor(l.until(l.driver.Leases.Opens())-ahead, nil)
+		victim(w).pausedUntil = w.now + stall
+		w.runFor(time.Second, nil)
+		var hold time.Duration
+		for _, n := range w.nodes[1:] {
+			hold = max(hold, n.admitted[2].first-n.admitted[1].last)
+		}
+		if w.failure != nil || hold > goal {
+			t.Errorf("%s stalled, and another gateway held requests for %v, with failure %v", name, hold, w.failure)
+		}
+		t.Logf("%s: %v", name, hold)
+	}
+}
+
 // The times are simulated, so they do not depend on the host.
 func TestOnlyASilentGatewayDelaysACut(t *testing.T) {
 	t.Parallel()

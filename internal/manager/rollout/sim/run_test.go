@@ -164,6 +164,9 @@ func run(seed uint64, trace func(string, ...any)) *world {
 	length := lease.DefaultLength >> (seed % 3)
 	w := newWorld(seed, length, 2+int(seed%4))
 	w.trace = trace
+	for _, f := range w.followers[:seed/12%3] {
+		f.batches = true
+	}
 	w.deploy(false)
 	s := &storm{world: w}
 	w.log.flaky = seed%10 != 0
