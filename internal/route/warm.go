@@ -172,10 +172,11 @@ func (r *Router) settle(t *table, routes *control.Routes) {
 
 // drop retires a link that has left the peers, unless it returns soon. The caller holds mu.
 func (r *Router) drop(l *link) {
-	if conn := l.conn.Load(); conn == nil || !conn.Responsive() {
-		if conn != nil {
-			conn.GiveUpAfter(droppedPeerTimeout)
-		}
+	conn := l.conn.Load()
+	if conn != nil {
+		conn.GiveUpAfter(droppedPeerTimeout) // Its silence may be too young to have made it unresponsive.
+	}
+	if conn == nil || !conn.Responsive() {
 		l.retire()
 		return
 	}

@@ -45,6 +45,8 @@ type livenessCheck struct {
 	lastTick time.Duration
 	pinged   bool // in this silence
 	newCall  bool // since the last ping
+	// giveUpAfter takes the place of GiveUp in this silence.
+	giveUpAfter time.Duration
 	// detoured says that a Detour was answered since the last tick.
 	detoured bool
 	// stuck counts the ticks for which the lane's byte at stuckAt has had no acknowledgement.
@@ -86,11 +88,11 @@ func (w *livenessCheck) stop() {
 // Lagging reports whether the answer to a ping is overdue, as Patience.Probe describes.
 func (c *Conn) Lagging() bool { return c.unanswered.Load() }
 
-// GiveUpAfter changes Patience.GiveUp. The present silence counts toward it.
+// GiveUpAfter changes Patience.GiveUp until the server is next heard. The present silence counts toward it.
 func (c *Conn) GiveUpAfter(silence time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.liveness.GiveUp = silence
+	c.liveness.giveUpAfter = silence
 }
 
 // Probe returns how long a new call now waits in silence before the server is pinged.
@@ -105,7 +107,7 @@ func (c *Conn) startWatch(now time.Duration) {
 		return
 	}
 	w.running, w.pinged, w.lastTick = true, false, now
-	w.quiet, w.detoured = 0, false
+	w.quiet, w.detoured, w.giveUpAfter = 0, false, 0
 	c.heard.Store(false)
 	if first := cmp.Or(w.Probe, w.period()); w.timer == nil {
 		w.timer = time.AfterFunc(first, c.tick)
@@ -154,7 +156,7 @@ func (c *Conn) countSilence() (ping, giveUp bool) {
 	w.detoured = false
 	w.quiet += w.periodsSinceTick()
 	if heard {
-		w.quiet, w.pinged = 0, false
+		w.quiet, w.pinged, w.giveUpAfter = 0, false, 0
 	}
 	silence := time.Duration(w.quiet) * w.period()
 	c.suspect.Store(silence > w.Suspect-w.period())
@@ -166,7 +168,7 @@ func (c *Conn) countSilence() (ping, giveUp bool) {
 		return false, false
 	}
 	w.timer.Reset(w.untilTick())
-	limit := cmp.Or(w.GiveUp, max(8*time.Second, 2*w.Suspect))
+	limit := cmp.Or(w.giveUpAfter, w.GiveUp, max(8*time.Second, 2*w.Suspect))
 	ping = !w.pinged && silence >= w.pingAfter()
 	if ping {
 		w.pinged, w.newCall = true, false
