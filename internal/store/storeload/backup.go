@@ -13,7 +13,7 @@ import (
 	"github.com/placewell/placewell/internal/store/restore"
 )
 
-// startBackup starts a continuous backup, and waits until it has every shard's files.
+// startBackup starts a continuous backup, and waits until every shard could be restored from it.
 func (s *shard) startBackup(ctx context.Context, client *kv.Client) (err error) {
 	plan := kv.BackupPlan{Given: 1, Target: kv.BackupTarget{Location: filepath.Join(s.dir, "backup")}, Retention: time.Hour}
 	if s.backup, err = archive.Open(plan.Target); err == nil {
@@ -25,7 +25,7 @@ func (s *shard) startBackup(ctx context.Context, client *kv.Client) (err error) 
 		}
 	}
 	for _, i := range s.shards.Present() {
-		for err == nil && client.Inspect(ctx, s.shards.Shards[i]).Backup.Base == 0 {
+		for err == nil && !restorable(client.Inspect(ctx, s.shards.Shards[i]).Backup) {
 			sleep.For(ctx, 100*time.Millisecond)
 			err = ctx.Err()
 		}
@@ -33,12 +33,14 @@ func (s *shard) startBackup(ctx context.Context, client *kv.Client) (err error) 
 	return err
 }
 
+// restorable reports whether a backup has a base, and the log up to that base's instant.
+func restorable(p kv.BackupProgress) bool { return p.Base != 0 && p.Instant >= p.Base }
+
 // restore puts the shards back to the end of their backup, and prints when each step began.
 func (s *shard) restore(ctx context.Context, client *kv.Client, o options) error {
 	client.SetMap(s.shards)
 	began := time.Now()
 	say := func(step string) { fmt.Printf("%6.1f s  %s\n", time.Since(began).Seconds(), step) }
-	defer o.printRate("restore", o.fill, began)
 	order := restore.Store{
 		From: s.backup, Scratch: s.dir, Replace: true, KeySpace: "none", Client: client, Dialer: s.dialer, Say: say,
 		Announce: func(context.Context) error { return nil },
@@ -46,5 +48,9 @@ func (s *shard) restore(ctx context.Context, client *kv.Client, o options) error
 			return client.Begin(ctx, kv.Generation{Number: 1, Map: s.shards}, s.shards.Present(), func(int) bool { return true })
 		},
 	}
-	return order.Run(ctx)
+	if err := order.Run(ctx); err != nil {
+		return err
+	}
+	o.printRate("restore", o.fill, began)
+	return nil
 }

@@ -41,7 +41,7 @@ func main() {
 	flag.IntVar(&o.fill, "fill", 0, "records to write before the run")
 	flag.StringVar(&o.save, "save", "", "back the filled store up to this file, as for a trial to start from")
 	flag.StringVar(&o.upkeep, "upkeep", "",
-		"a list of add, remove, sweep, expire, backup and evict, done in turn to the filled records after each second report; "+
+		"a list of add, remove, sweep, expire, catch-up, backup and evict, done in turn to the filled records after each second report; "+
 			"evict keeps the files out of the page cache from then on; the run ends after the last, and a backup is then restored")
 	flag.DurationVar(&o.wake, "wake", 0, "how long a pause lasts; by default, to the end")
 	flag.StringVar(&o.cpus, "cpus", "", "CPUs for the servers, as for taskset; a slash begins the next shard's")

@@ -15,8 +15,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/walk"
+	"github.com/placewell/placewell/internal/transport/pki"
 )
 
 const (
@@ -145,6 +147,8 @@ func (u *upkeep) do(ctx context.Context, name string) (records int, err error) {
 		return share, s.install(ctx)
 	case "backup":
 		return all, s.startBackup(ctx, u.store)
+	case "catch-up":
+		return all, u.catchUp(ctx)
 	case "evict":
 		go s.evictTables(ctx)
 		sleep.For(ctx, u.options.every)
@@ -155,6 +159,24 @@ func (u *upkeep) do(ctx context.Context, name string) (records int, err error) {
 		return all, walk.Expiry{Table: table, KeepFor: time.Second}.Pass(ctx, u.store)
 	}
 	return 0, fmt.Errorf("there is no upkeep %q", name)
+}
+
+// catchUp empties a follower of the first shard, and waits until it is healthy again.
+func (u *upkeep) catchUp(ctx context.Context) error {
+	group := replica.Operator{Dialer: u.shard.dialer, Role: pki.Store, Members: u.shard.shards.Shards[0]}
+	for i, before := range group.Statuses(ctx) {
+		if before.Leading {
+			continue
+		}
+		_ = u.store.Vacate(ctx, before.Address, before.Group) // It may stop before it answers.
+		for sleep.For(ctx, 100*time.Millisecond) {
+			if now := group.Statuses(ctx)[i]; !now.Unreachable && now.Incarnation != before.Incarnation {
+				break
+			}
+		}
+		return group.AwaitHealthy(ctx, before.Address)
+	}
+	return errors.New("catch-up needs a follower")
 }
 
 // sweep rewrites records for as long as four reports take, since all of a large table would take too long.
