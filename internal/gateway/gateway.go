@@ -80,6 +80,8 @@ type Gateway struct {
 	stateOf   func(*net.TCPConn) (_ socketState, open bool)
 	readCores func() cores.Ticks
 	ledger    *ledger.Ledger
+	// routeConns limits one route's running and waiting requests together, since each may hold a descriptor.
+	routeConns int
 
 	overlapCredit overlapCredit
 	requests      atomic.Int64 // in the gateway
@@ -118,12 +120,10 @@ type Gateway struct {
 	unserved          *overload.Limiter // has the requests for which there is no version
 }
 
-// defaultMaxRequests leaves connections for the quarter more that all routes together may have.
-func defaultMaxRequests() int { return min(8192*min(runtime.GOMAXPROCS(0), 8), express.MaxConns()*4/5) }
-
 // New returns a gateway without versions.
 func New(config Config) *Gateway {
-	config.MaxRequests = cmp.Or(config.MaxRequests, defaultMaxRequests())
+	routeConns := express.MaxConns() * 4 / 5 // all routes together may have a quarter more
+	config.MaxRequests = cmp.Or(config.MaxRequests, min(8192*min(runtime.GOMAXPROCS(0), 8), routeConns))
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	if config.Changed == nil {
 		config.Changed = func() {}
@@ -137,7 +137,7 @@ func New(config Config) *Gateway {
 	}
 	return &Gateway{
 		config: config, before: before, stateOf: stateOf, readCores: cores.Read, ledger: ledger.New(config.Store, config.Retention),
-		unserved: overload.Shut(),
+		unserved: overload.Shut(), routeConns: routeConns,
 		versions: map[control.Version]*version{},
 		plain:    lifetime.SlowList{Delay: disconnectGrace}, keyed: lifetime.SlowList{Delay: slowKeyed},
 	}

@@ -50,12 +50,20 @@ func (q *request) enter() bool {
 		}
 		q.match = match{}
 	}
-	running, total := q.usage.requests.Add(1)-q.usage.waiting.Load(), g.requests.Add(1)-g.waiting.Load()
+	q.usage.requests.Add(1)
+	g.requests.Add(1)
+	return q.runningWithinQuota() && q.bytesWithinQuota()
+}
+
+// runningWithinQuota must be asked again after a wait, during which the request did not count.
+func (q *request) runningWithinQuota() bool {
+	g := q.gateway
+	running, total := q.usage.requests.Load()-q.usage.waiting.Load(), g.requests.Load()-g.waiting.Load()
 	if !withinQuota(running, total, int64(g.config.MaxRequests)) {
 		q.noteRefusal("route_full", "Requests were refused, because the route has its whole share of the gateway's open requests.")
 		return false
 	}
-	return q.bytesWithinQuota()
+	return true
 }
 
 // leave undoes enter and holdBytes.
@@ -100,7 +108,8 @@ func (q *request) bytesWithinQuota() bool {
 // countWaiting adds to the requests that wait for their turn, and reports whether the route has room for them.
 func (q *request) countWaiting(delta int64) bool {
 	g := q.gateway
-	return withinQuota(q.usage.waiting.Add(delta), g.waiting.Add(delta), int64(g.config.MaxRequests))
+	return withinQuota(q.usage.waiting.Add(delta), g.waiting.Add(delta), int64(g.config.MaxRequests)) &&
+		withinQuota(q.usage.requests.Load(), g.requests.Load(), int64(g.routeConns))
 }
 
 // crowded reports whether the request's stream, if it comes to have one, should hold little memory.

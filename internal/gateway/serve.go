@@ -69,6 +69,7 @@ func (q *request) serve() {
 	if !routed {
 		q.awaitRefusal()
 	} else if q.match.entry != nil && q.takeTurn() {
+		entered = q.turnedAway || q.runningWithinQuota()
 		routed = q.route()
 	}
 	switch {
@@ -80,6 +81,9 @@ func (q *request) serve() {
 		if q.r.Context().Err() == nil {
 			q.noteRefusal("route_overloaded", "Requests were refused, because the route's requests meet long queues or the machine is behind with its packets.")
 		}
+		q.tell(errOverloaded)
+	case !entered:
+		q.turnedAway = true
 		q.tell(errOverloaded)
 	case q.key == "":
 		q.servePlain()

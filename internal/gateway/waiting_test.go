@@ -6,10 +6,12 @@ import (
 	"net/http/httptest"
 	"strconv"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/store/kv"
 )
@@ -106,6 +108,47 @@ func TestWaitersCannotFillTheGateway(t *testing.T) {
 		if left := r.Totals().InFlight; left != 0 {
 			t.Errorf("%d requests are left", left)
 		}
+	})
+}
+
+// A new gateway makes most of a burst wait, and later lets all of those go.
+func TestWaitersCannotStartBeyondTheQuota(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, napping)
+		r.config.MaxRequests = 400
+		for range 500 {
+			r.start("/app/10s/")
+			synctest.Wait()
+		}
+		first := r.runs.Load()
+		time.Sleep(5 * time.Second)
+		if runs := r.runs.Load(); runs == first || runs > 400 {
+			t.Errorf("%d started at once, and %d in all", first, runs)
+		}
+		r.expect(r.post("/only", ""), http.StatusOK, "done")
+		time.Sleep(time.Minute)
+		if left := r.Totals().InFlight; left != 0 {
+			t.Errorf("%d requests are left", left)
+		}
+	})
+}
+
+// It is not parallel, since the limit is the whole process's.
+func TestWaitersLeaveDescriptorsFree(t *testing.T) {
+	var before syscall.Rlimit
+	must.Pass(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &before))
+	must.Pass(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 1000, Max: before.Max}))
+	defer func() { must.Pass(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &before)) }()
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, napping)
+		for range 1000 {
+			r.start("/app/10s/")
+			synctest.Wait()
+		}
+		if held := r.Totals().InFlight; held != 700 {
+			t.Errorf("with 1,000 descriptors, one route holds %d requests", held)
+		}
+		time.Sleep(time.Minute)
 	})
 }
 
