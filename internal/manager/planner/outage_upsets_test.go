@@ -66,10 +66,18 @@ func TestRepairsAndDrainsGoOnThroughAZonesOutage(t *testing.T) {
 	}
 }
 
-// Only these seeds of the first 200 show it, so a change of the planner may hide it without fixing it.
+// In these runs, machines that stay also want to give up the modules of one that drains.
+func TestADrainingMachineIsTheFirstToGiveUpAModule(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{99, 184} {
+		wantDrained(t, upsetInAnOutage(t, seed))
+	}
+}
+
+// Only three seeds of the first 1,000 show it, so a change of the planner may hide it without fixing it.
 func TestADrainDoesNotWaitForAModuleThatIsShortOfReplicas(t *testing.T) {
 	t.Parallel()
-	wrong := errors.Join(checkDrained(upsetInAnOutage(t, 99)), checkDrained(upsetInAnOutage(t, 184)))
+	wrong := errors.Join(checkDrained(upsetInAnOutage(t, 550)), checkDrained(upsetInAnOutage(t, 771)))
 	knownbug.ExpectRace(t, "drain-waits-for-a-regrouping", wrong)
 }
 

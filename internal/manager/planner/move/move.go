@@ -237,7 +237,7 @@ func (v *mover) withdrawAll(floor func(module int) int) {
 		relief := func(m *Machine) int { return m.Want.Minus(m.Held).And(v.Saturated).Len() }
 		order = slices.SortedStableFunc(slices.Values(order), func(a, b *Machine) int { return relief(b) - relief(a) })
 	}
-	for _, m := range order {
+	for _, m := range drainingFirst(order) {
 		surplus := m.Held.Minus(m.goal()).Minus(m.leaving)
 		short := !m.Want.Minus(m.Held).Empty()
 		hurried := m.Draining || short && !v.Staggered && m.leaving.Empty()
@@ -261,6 +261,17 @@ func (v *mover) withdrawAll(floor func(module int) int) {
 			}
 		}
 	}
+}
+
+// drainingFirst puts the draining machines ahead of the others. Otherwise those would use up
+// each replica that a module can spare, and a drain would wait for the end of the whole move.
+func drainingFirst(machines []*Machine) []*Machine {
+	draining := func(m *Machine) bool { return m.Draining }
+	if !slices.ContainsFunc(machines, draining) {
+		return machines
+	}
+	first := slices.DeleteFunc(slices.Clone(machines), func(m *Machine) bool { return !m.Draining })
+	return append(first, slices.DeleteFunc(slices.Clone(machines), draining)...)
 }
 
 func (v *mover) withdraw(m *Machine, modules layout.Set) {
