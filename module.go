@@ -53,7 +53,7 @@ func Isolated() Option {
 //
 // Declare it only if the module works in nothing but its methods, routes, Background and Job;
 // remembers nothing that a later version could change, as a cache does; and writes nothing in
-// Close. It must not keep what Version or Draining gave to its open function.
+// Close. It must not keep what Version or Draining gave to its open function (journal/standby.md).
 func Resumable() Option {
 	return Option{func(m *decl.Module) { m.Resumable = true }}
 }

@@ -83,7 +83,8 @@ func CallerHeader(name string) Option {
 
 // TellCauses makes a response that is not done say why, on every route of the
 // program, and makes an error that leaves a process name its machine. Causes hold
-// addresses and the text of the program's errors, so use it only for clients that you trust.
+// addresses and the text of the program's errors, so use it only for clients that you trust
+// (journal/fault-tracing.md).
 func TellCauses() Option {
 	return Option{func(m *decl.Module) { m.TellCauses = true }}
 }

@@ -25,7 +25,7 @@ type Options struct {
 	// its cost is estimated, which is many times quicker.
 	Iterations int
 	// Disjoint allows each module in one kind only. start must be such a layout.
-	// It gains nothing: Larkspur then makes 2.5 remote calls, not 1.6. Turn it on only
+	// It is off because it gains nothing: Larkspur then makes 2.5 remote calls, not 1.6. Turn it on only
 	// as a baseline for the search (journal/placement-search.md).
 	Disjoint bool
 	// Rest, if set, is called between steps.
