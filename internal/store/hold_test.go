@@ -10,9 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/field"
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/shard"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -49,6 +51,35 @@ func TestAnUnfinishedRestoreServesNobodyAndLeavesNothing(t *testing.T) {
 	if err := admin.Reseal(t.Context(), 0, []byte("seal"), []byte("next")); !errors.Is(err, kv.ErrSealBroken) {
 		t.Errorf("a seal from before the restore gave %v", err)
 	}
+}
+
+// The test plays a giver that grants one slot, and is lost while it copies the next.
+func TestAResetServesNothingOfAnUnfinishedCopy(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.addShard(1, "")
+	_, taker := c.startServers(1, "")
+	c.shards = must.Have(c.shards.Add(taker))(t)
+	admin := c.client(pki.Manager)
+	must.Pass(t, admin.SetUpNewest(t.Context(), c.shards))
+	must.Pass(t, admin.Configure(t.Context(), kv.Settings{Map: c.shards, Index: 1, Format: kv.RowFormat}))
+	copySlot := func(slot int, grant bool) kv.Key {
+		move := kv.Move{Layout: c.shards.Layout(), Span: kv.Span{From: slot, To: slot + 1}, ID: uint64(slot)}
+		opened := must.Have(admin.Transfer(t.Context(), 1, shard.Opening(move)))(t)
+		key := kv.Pin("@s", slot, "k")
+		rowKey, row := "r\x02@s\x00"+key.Name[:2]+key.Name, field.AppendBytes(field.AppendUints(nil, 1), "copied")
+		rows := field.AppendBytes(field.AppendBytes(nil, rowKey), row)
+		if !must.Have(admin.Transfer(t.Context(), 1, kv.Transfer{Move: move, From: opened.Cursor, To: []byte(rowKey), Rows: rows, Grant: grant}))(t).Taken {
+			t.Fatal("the page was not taken")
+		}
+		return key
+	}
+	granted, unfinished := copySlot(kv.Slots-2, true), copySlot(kv.Slots-1, false)
+
+	must.Pass(t, admin.Claim(t.Context(), 1))
+	admin.SetMap(c.shards.Settled())
+	wantValues(t, admin, "copied", granted)
+	wantValues(t, admin, "", unfinished)
 }
 
 // A rereader runs again when its backup is read for the second time, which is to load it.

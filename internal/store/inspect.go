@@ -46,9 +46,16 @@ func (s *server) registerUpkeep(mux *rpc.Mux) {
 		err = s.change(ctx, func(b *shard.Batch) { replaced = b.Reseal(change) })
 		return replaced, err
 	})
-	kv.OpClaim.Handle(mux, func(ctx context.Context, kept []kv.Span) (struct{}, error) {
-		return struct{}{}, s.change(ctx, func(b *shard.Batch) { b.Claim(kept...) })
-	})
+	kv.OpClaim.Handle(mux, s.claim)
+}
+
+// claim serves kv.OpClaim.
+func (s *server) claim(ctx context.Context, kept []kv.Span) (none struct{}, _ error) {
+	lost := func(v *shard.View) []kv.Span { return v.Ungranted(kept...) }
+	if err := s.dropRows(ctx, lost); err != nil && !errors.Is(err, errOvertaken) {
+		return none, err
+	}
+	return none, s.change(ctx, func(b *shard.Batch) { b.Claim(kept...) })
 }
 
 func (s *server) inspect(ctx context.Context, _ struct{}) (found kv.Inspection, err error) {

@@ -102,7 +102,7 @@ func (k *Keeper) claimLostSlots(ctx context.Context, topology *kv.Topology, gene
 }
 
 func (k *Keeper) resetShard(ctx context.Context, topology *kv.Topology, shard int, generation kv.Generation) error {
-	if topology.Shards[shard].Empty {
+	if in := topology.Shards[shard]; in.Empty || in.Held && in.Restore.HasPartOfFile() {
 		if err := k.client.Hold(ctx, shard); err != nil {
 			return err
 		}

@@ -23,8 +23,8 @@ var (
 	// OpHold empties a shard that no client has written to, or sets up an empty one
 	// as a given shard of a given map. It then serves nobody, and takes a backup's pages.
 	OpHold = rpc.Op[Settings, Status](32)
-	// OpClaim makes a shard serve every slot that its map gives it, with whatever
-	// records it has. The request lists those that other shards have yet to give it.
+	// OpClaim makes a shard serve every slot that its map gives it, without the rows of a
+	// move that has not ended. The request lists those that other shards have yet to give it.
 	OpClaim = rpc.Op[[]Span, struct{}](33)
 )
 

@@ -49,6 +49,9 @@ type RestoreMark struct {
 	Pages   uint64
 }
 
+// HasPartOfFile reports whether the shard may have some of a file's pages and lack others, such as a counter's locks.
+func (m RestoreMark) HasPartOfFile() bool { return m.Backup != [sha256.Size]byte{} && m.Stage < Loaded }
+
 // RestoreStep takes a shard from one mark to the next. It is safe to repeat.
 type RestoreStep struct {
 	From, To RestoreMark

@@ -89,6 +89,15 @@ func (b *Batch) erase(from string) (last string) {
 	return last
 }
 
+// Ungranted returns the slots whose rows must be dropped before Claim, since their move will never end.
+// Those rows were copied at different times, so a counter or a record may disagree with its locks.
+func (v *View) Ungranted(kept ...kv.Span) []kv.Span {
+	if v.settings.shards == nil || v.settings.held {
+		return nil
+	}
+	return v.settings.awaited(everySlot[0]).without(kept...)
+}
+
 // Claim makes the shard the owner of every slot that its map gives it, apart from
 // those that other shards keep. Those arrive by an ordinary move.
 func (b *Batch) Claim(kept ...kv.Span) {
