@@ -15,6 +15,9 @@ The smallest clusters that answer are 20 machines of one core, and 36 of two cor
 8. Is a return still felt once [its replicas catch up](bugs/returned-follower-never-catches-up.md)? It showed on 156 machines, and not on 36.
 9. Does a filled store change a rollout or a zone's loss? On one host the three replicas share a disk and a page cache. The full size has a shard for 25 machines,
    so 24 machines and one shard of 50 million records can answer, beside the same runs with an empty one.
+10. Do leads stay where they are under [the new rule](store-leads.md), on hosts whose network takes their own CPU? Two shards with a host for each replica can answer.
+11. Do the ratios to the floor hold on 600 machines, on the release's code? Only a killed zone has run there. A plain rollout, the floor, atomic bookings, and a zone that is
+    cut off or lossy have not. Connections grow with the square of the fleet, and the cut waits for its slowest machine, so no smaller fleet can answer.
 
 ## What the runs showed
 
