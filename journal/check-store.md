@@ -27,7 +27,7 @@ The machines had little load, so these runs say nothing about survivors that are
 ## Left as it is
 
 A restore that stops after announcing itself, but before it stops a shard, leaves `status` asking for it again while the store serves. Until the next generation the judge
-takes that for an outage of the store. That is [an open bug](bugs/abandoned-restore-stays-announced.md).
+takes that for an outage of the store. That was [fixed later](bugs/abandoned-restore-stays-announced.md).
 
 ## Tests that their authors changed
 

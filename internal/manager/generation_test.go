@@ -3,13 +3,13 @@ package manager_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -122,17 +122,20 @@ func TestStatusAdvisesOnlyToRepeatAnInterruptedRestore(t *testing.T) {
 func TestARestoreThatStopsNoShardLeavesNoFault(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		c := startCluster(t, 1, 2, shortLease)
-		c.addStore()
+		address, stop := c.addStore()
 		c.deploy("b1", build(2, ""))
+		c.eventually("the store has no problem", func() bool { return c.status().Store.Problem() == "" })
 		c.ok(c.AnnounceRestore(t.Context()))
+		c.equal(c.status().Store.Problem(), "")
 		time.Sleep(time.Minute)
 		_, _, err := c.storeClient().Swap(t.Context(), kv.Write{Key: kv.Key{Space: "/s"}, Always: true, Version: c.status().Serving})
 		c.ok(err)
-		var wrong error
-		if problem := c.status().Store.Problem(); problem != "" {
-			wrong = fmt.Errorf("the store serves, but status says: %s", problem)
-		}
-		knownbug.Expect(t, "abandoned-restore-stays-announced", wrong)
+		c.equal(c.status().Store.Problem(), "")
+
+		// A later loss is not blamed on the restore.
+		stop()
+		c.startStore(address)
+		c.eventually("the loss is named", func() bool { return strings.Contains(c.status().Store.Problem(), "has lost its records") })
 	})
 }
 

@@ -13,7 +13,8 @@ const (
 	OpPlanBackup = rpc.Op[kv.BackupPlan, struct{}](130)
 	// OpNoteTable says that records were put into a table from a backup, so that the managers read which schemas it has.
 	OpNoteTable = rpc.Op[CopiedTable, struct{}](131)
-	// OpAnnounceRestore says that a restore is about to stop and empty the shards. That holds until the next generation.
+	// OpAnnounceRestore says that a restore is about to stop and empty the shards. That holds until the next generation,
+	// or until the shards have all gone on serving for a while.
 	OpAnnounceRestore = rpc.Op[struct{}, struct{}](132)
 	// OpPermitCopy returns the version as which records may be copied into a table.
 	OpPermitCopy = rpc.Op[string, uint64](133)

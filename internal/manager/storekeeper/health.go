@@ -3,6 +3,7 @@ package storekeeper
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/records"
@@ -22,8 +23,30 @@ func (k *Keeper) AnnounceRestore(_ context.Context, none struct{}) (struct{}, er
 	if shards == nil || !k.leader.Upgraded() {
 		return none, nil
 	}
+	k.Editing.Lock()
+	defer k.Editing.Unlock()
+	k.restoreSeen = time.Now()
 	return none, k.leader.Commit(restoringKey.Set(new(shards.Store())))
 }
+
+// abandonedAfter is how long every shard may serve before a restore that has been announced counts as given up.
+const abandonedAfter = 30 * time.Second
+
+// forgetAbandonedRestore keeps a later fault from being blamed on a restore that stopped no shard.
+func (k *Keeper) forgetAbandonedRestore(topology *kv.Topology) error {
+	if !k.restoring() || !allServe(topology) {
+		return nil
+	}
+	k.Editing.Lock()
+	defer k.Editing.Unlock()
+	if time.Since(k.restoreSeen) < abandonedAfter {
+		return nil
+	}
+	return k.leader.Commit(restoringKey.Delete())
+}
+
+// allServe reports false from the first shard that a restore stops until the next generation.
+func allServe(topology *kv.Topology) bool { return topology.Fault() == "" && topology.Silence() == "" }
 
 func (k *Keeper) restoring() bool {
 	store, _ := restoringKey.Get(k.leader.Log()) // It only chooses the advice.
@@ -53,7 +76,7 @@ func (k *Keeper) health(topology *kv.Topology) (h admin.StoreHealth) {
 	state := k.leader.Rollouts()
 	h.Fault, h.Silence, h.Reading = topology.Fault(), topology.Silence(), inDispute(topology, state) || recalled(topology, state) != state
 	h.Stopped, h.Backup = topology.Stopped(), k.backupHealth(topology)
-	if k.restoring() {
+	if k.restoring() && !allServe(topology) {
 		h.Fault, h.Restoring = restoringFault, true
 	}
 	err := state.Data.CheckReads(state.Serving.Build.Tables)

@@ -83,6 +83,8 @@ type Keeper struct {
 	Editing sleep.Mutex
 	began   time.Time    // when this manager began to lead
 	notices shardNotices // only watch uses it
+	// restoreSeen is no earlier than the last announcement of a restore. Editing guards it.
+	restoreSeen time.Time
 	// seen has the mark that each shard last showed to watch.
 	seen map[kv.ShardID]kv.Mark
 	// remembered is the latest map that a node has on its disk, and doubted the last that was not taken.
@@ -94,7 +96,7 @@ type Keeper struct {
 
 // New returns a Keeper of the logged map, which may be nil, for the term that ends with ctx.
 func New(ctx context.Context, leader Leader, shards *kv.Map) *Keeper {
-	k := &Keeper{leader: leader, ctx: ctx, Editing: sleep.NewMutex(), began: time.Now(), seen: map[kv.ShardID]kv.Mark{}}
+	k := &Keeper{leader: leader, ctx: ctx, Editing: sleep.NewMutex(), began: time.Now(), restoreSeen: time.Now(), seen: map[kv.ShardID]kv.Mark{}}
 	k.shards.Store(shards)
 	k.client = kv.NewClient(leader.Dialer, rand.Uint64())
 	k.client.SetMap(shards)

@@ -124,7 +124,7 @@ func (k *Keeper) watch(ctx context.Context) error {
 		}
 		k.seen[topology.Map.ID(i)] = in.Mark
 	}
-	return err
+	return errors.Join(err, k.forgetAbandonedRestore(topology))
 }
 
 // allUpgraded reports whether each of a shard's servers answers, and runs this release.

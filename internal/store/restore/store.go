@@ -41,7 +41,7 @@ type Store struct {
 
 	Client *kv.Client
 	Dialer *rpc.Dialer
-	// Announce is called before the first shard is stopped.
+	// Announce is called before the first shard is stopped, and again before the first is emptied.
 	Announce func(context.Context) error
 	// BeginGeneration is called once every shard is held, with the seal of one of them.
 	BeginGeneration func(ctx context.Context, seal []byte) error
@@ -85,6 +85,7 @@ func (r *Store) Run(ctx context.Context) (err error) {
 		return err
 	}
 	if err = r.stop(ctx, topology, catalog, at); err == nil {
+		_ = r.Announce(ctx) // The first may have lapsed, if this process was paused. It only chooses the managers' advice.
 		err = past.keepLaterKeys(ctx, catalog, topology.Map, r.KeySpace)
 	}
 	if err != nil {
