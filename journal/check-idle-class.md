@@ -8,7 +8,7 @@ A model that wrote none of the code read [the idle class and the shorter handsha
 - [A paused gateway told a repeat `unknown`](bugs/paused-gateway-hides-stored-answer.md).
 - [Parallel work ran on one core of a large machine](bugs/parallel-work-gets-one-core.md).
 - [A server took a short link for a long one](bugs/short-link-delays-replies.md).
-- [Another user's helper stayed in the idle class](bugs/helper-under-su-stays-idle.md). One form of that is still open.
+- [Another user's helper stayed in the idle class](bugs/helper-under-su-stays-idle.md). One form of that was fixed later.
 
 ## What ran
 

@@ -5,5 +5,8 @@
 - **Cause:** The node knew a version's programs by a mark in their limits. PAM resets those, and reading another user's takes `CAP_SYS_RESOURCE`. A new node knew nothing of the last one's marks.
 - **Fix:** An idle process that shows no mark takes that of its nearest marked ancestor, as `/proc` gives it. A mark also names its node, and a node that starts releases those of dead ones.
 - **Tests:** `TestAHelperWhoseLimitsWereResetLeavesTheIdleClass` and `TestANewNodeReleasesWhatOnlyADeadOneLeftInTheIdleClass`.
-- **Still open:** A program that both passes through `su` and detaches itself has neither mark nor ancestor (`TestADaemonWhoseLimitsWereResetLeavesTheIdleClass`).
-  Releasing every idle process that began during the rollout would find it, but would also raise the priority of the host's own jobs.
+- **A second fix:** A program that both passes through `su` and detaches itself has neither mark nor ancestor. It does keep its timer slack, so the node now adds up to 4 µs to that as a short mark
+  (`TestADaemonWhoseLimitsWereResetLeavesTheIdleClass`). Releasing every idle process that began during the rollout would also raise the priority of the host's own jobs.
+  Making the program a subreaper would leave it with zombies.
+- **What is left:** The short mark takes `CAP_SYS_NICE`, and does not name the node. So such a daemon stays idle if its node lacks that capability, or dies in mid-rollout.
+  The shipped unit lacks it, but allows neither `su` nor `sudo`.

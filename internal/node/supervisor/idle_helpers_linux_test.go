@@ -1,10 +1,10 @@
 package supervisor
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"os"
 	"os/exec"
 	"syscall"
 	"testing"
@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 // unmarkedHelper resets the mark's limit, as su does, and prints its process ID.
@@ -51,13 +50,19 @@ func TestAHelperWhoseLimitsWereResetLeavesTheIdleClass(t *testing.T) {
 func TestADaemonWhoseLimitsWereResetLeavesTheIdleClass(t *testing.T) {
 	needIdleClass(t)
 	t.Parallel()
-	p, daemon := startIdleHelper(t, "echo $(setsid "+unmarkedHelper+" &)")
-	p.setIdle(false)
-	var wrong error
-	if !inClass(daemon, unix.SCHED_NORMAL) {
-		wrong = errors.New("the daemon of a version that serves is still in the idle class")
+	const script = "echo $(setsid " + unmarkedHelper + " &)"
+	p, daemon := startIdleHelper(t, script)
+	_, hostsOwn := startIdleHelper(t, script)
+	if err := os.WriteFile(slackFile(hostsOwn), fmt.Append(nil, usualSlack), 0); err != nil {
+		t.Skip("marking such a daemon takes CAP_SYS_NICE:", err)
 	}
-	knownbug.Expect(t, "helper-under-su-stays-idle", wrong)
+	p.setIdle(false)
+	if !inClass(daemon, unix.SCHED_NORMAL) {
+		t.Error("the daemon of a version that serves is still in the idle class")
+	}
+	if !inClass(hostsOwn, unix.SCHED_IDLE) {
+		t.Error("a job with no mark was taken out of the idle class")
+	}
 }
 
 func TestANewNodeReleasesWhatOnlyADeadOneLeftInTheIdleClass(t *testing.T) {

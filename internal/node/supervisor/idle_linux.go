@@ -22,6 +22,10 @@ import (
 // One that has lost the mark, as su and runuser make it do, is known by its ancestors.
 const markLimit = unix.RLIMIT_LOCKS
 
+// One that has lost both is known by its timer slack, which is also inherited. That has room only for a short mark, which
+// takes CAP_SYS_NICE to set and to read. If two processes have the same, a daemon leaves the class early.
+const usualSlack, slackMarks = 50_000, 4096 // ns
+
 // A thread that is being created has its class before it is listed, so each change is made again after recheckAfter.
 const recheckAfter = time.Second
 
@@ -57,6 +61,19 @@ func (m classMark) node() int { return int(m >> 32) }
 // valid reports false for a limit that no node has set.
 func (m classMark) valid() bool { return m.node() != 0 && m != unix.RLIM_INFINITY }
 
+func (m classMark) slack() string { return fmt.Sprintln(usualSlack + 1 + uint64(m)%slackMarks) }
+
+func slackFile(thread int) string { return fmt.Sprintf("/proc/%d/timerslack_ns", thread) }
+
+// isSlackOfIdle reports whether a process is in the idle class, and has m in its timer slack.
+func (m classMark) isSlackOfIdle(pid int) bool {
+	if !hasClass(pid, unix.SCHED_IDLE) {
+		return false
+	}
+	slack, _ := os.ReadFile(slackFile(pid)) // It may have exited.
+	return string(slack) == m.slack()
+}
+
 func (p *process) classMark() classMark {
 	return classMark(os.Getpid())<<32 | classMark(uint32(p.incarnation))
 }
@@ -72,9 +89,14 @@ func (p *process) applyClass() {
 	from, to := unix.SCHED_IDLE, unix.SCHED_NORMAL
 	if p.idle.Load() {
 		from, to = to, from
+		for _, thread := range numberedEntries(fmt.Sprintf("/proc/%d/task", p.cmd.Process.Pid)) {
+			if markOf(thread) == p.classMark() { // The process may have exited, and another may have its ID.
+				_ = os.WriteFile(slackFile(thread), []byte(p.classMark().slack()), 0)
+			}
+		}
 	}
 	for _, pid := range numberedEntries("/proc") {
-		if markOf(pid) == p.classMark() {
+		if mark := markOf(pid); mark == p.classMark() || !mark.valid() && p.classMark().isSlackOfIdle(pid) {
 			moveProcess(pid, from, to)
 		}
 	}
