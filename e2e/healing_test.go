@@ -12,8 +12,10 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/enrol"
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/trial/local"
 )
 
@@ -169,7 +171,11 @@ func TestCommandsRefuseAGroupThatOneZoneWouldStop(t *testing.T) {
 	t.Parallel()
 	c := unfounded(t, "a", "a", "b")
 	stores := c.spares("store", "a", "b", "c", "a")
+	authority := must.Get(must.Get(enrol.Load(c.Dir+"/manager.json", pki.Manager)).Authority())
 	for _, m := range stores {
+		m.Kill() // Only a server that has a certificate already can greet empty managers.
+		must.Pass(t, os.WriteFile(m.Dir+"/store.pem", must.Get(authority.Issue(pki.Store, m.Address)).Encode(), 0o600))
+		must.Pass(t, m.Start())
 		must.Eventually(t, m.Name+" has found the managers", func() bool { return strings.Contains(logOf(c.Managers[0]), "address="+m.Address) })
 	}
 	contains(t, c.fails("bootstrap"), "the loss of zone a would stop")

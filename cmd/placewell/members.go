@@ -216,7 +216,6 @@ func managerCommand() *cobra.Command {
 				Dir: m.Dir, Listener: m.listener, Address: m.address, Managers: group, Metrics: m.metrics,
 				Lease: *length, RollbackWindow: *window, Standby: *standby, HealAfter: *healAfter, Presence: agent,
 				Credential: credential, Dialer: dialer, Authority: authority, Former: former,
-				Register: func(server *rpc.Server) { enrol.Serve(server, authority) },
 			})
 		})
 	})

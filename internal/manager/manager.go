@@ -68,8 +68,6 @@ type Config struct {
 	Dialer     *rpc.Dialer
 	// Authority proves revocations and seals settings. Former, if set, opens those of a backup that it sealed.
 	Authority, Former *pki.Authority
-	// Register, if set, adds other services to the manager's server.
-	Register func(*rpc.Server)
 	// Lease replaces lease.DefaultLength. Only a cluster's first leader reads it.
 	Lease time.Duration
 	// RollbackWindow, if set, replaces schema.RollbackWindow while this manager leads.
@@ -149,9 +147,7 @@ func Run(ctx context.Context, config Config) error {
 	lease.Count.Handle(counts, m.ownCountdown)
 	server.Handle(countdownService, []pki.Role{pki.Manager}, counts.Accept)
 	server.Handle(presence.HelloService, []pki.Role{pki.Manager, pki.Store}, m.acceptHello)
-	if m.Register != nil {
-		m.Register(server)
-	}
+	enrol.Serve(server, m.Authority, m.blocklist)
 	m.Presence.Start(ctx, server, func() replica.Status {
 		status, _ := m.group.Status()
 		return status

@@ -18,13 +18,21 @@ import (
 )
 
 func manager(t *testing.T) (*pki.Authority, []string, *rpc.Server) {
+	authority, managers, server, blocklist := emptyManager(t)
+	must.Pass(t, blocklist.Add(nil))
+	return authority, managers, server
+}
+
+// emptyManager returns one that has not heard from a leader.
+func emptyManager(t *testing.T) (*pki.Authority, []string, *rpc.Server, *Blocklist) {
 	authority := must.Get(pki.NewAuthority())
 	server := &rpc.Server{Credential: must.Get(authority.Issue(pki.Manager, "m"))}
-	Serve(server, authority)
+	blocklist := must.Have(OpenBlocklist(t.TempDir(), server.Credential))(t)
+	Serve(server, authority, blocklist)
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { server.Close() })
-	return authority, []string{listener.Addr().String()}, server
+	return authority, []string{listener.Addr().String()}, server, blocklist
 }
 
 func TestJoinRenewAndRestart(t *testing.T) {

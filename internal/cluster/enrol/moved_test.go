@@ -17,7 +17,7 @@ func TestARenewalFindsTheManagersOfACorrectedFile(t *testing.T) {
 	store := must.Get(m.Join(t.Context()))
 
 	moved, listener := &rpc.Server{Credential: old.Credential}, must.Get(net.Listen("tcp", "127.0.0.1:0"))
-	Serve(moved, authority)
+	Serve(moved, authority, must.Have(OpenBlocklist(t.TempDir(), old.Credential))(t)) // A renewal needs no leader.
 	go func() { _ = moved.Serve(listener) }()
 	defer moved.Close()
 	old.Close()

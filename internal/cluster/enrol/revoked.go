@@ -21,13 +21,16 @@ const RevocationService = "revocations"
 // Exchange gives a member a list, and returns all that the member then knows.
 var Exchange = rpc.Op[*pki.Revocations, *pki.Revocations](1)
 
-// catchUpTime is how long a store that starts waits for a manager's list. It must be able to start without one.
+// catchUpTime is how long a server waits for a manager's list. A store must be able to start without one.
 const catchUpTime = time.Second
 
 // A Blocklist keeps a member's revocations on its disk, so that they hold from the moment of a restart.
 type Blocklist struct {
 	credential *pki.Credential
 	path       string
+	// added is closed by noteAdded, once a list has been added.
+	added     chan struct{}
+	noteAdded func()
 
 	mu    sync.Mutex
 	saved *pki.Revocations
@@ -41,7 +44,8 @@ type savedList struct {
 
 // OpenBlocklist makes a credential enforce its cluster's revocations that are saved in dir.
 func OpenBlocklist(dir string, credential *pki.Credential) (*Blocklist, error) {
-	b := &Blocklist{credential: credential, path: filepath.Join(dir, "revoked.json")}
+	b := &Blocklist{credential: credential, path: filepath.Join(dir, "revoked.json"), added: make(chan struct{})}
+	b.noteAdded = sync.OnceFunc(func() { close(b.added) })
 	text, err := os.ReadFile(b.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return b, nil
@@ -63,6 +67,7 @@ func OpenBlocklist(dir string, credential *pki.Credential) (*Blocklist, error) {
 // Add enforces more revocations at once, and then saves them.
 func (b *Blocklist) Add(more *pki.Revocations) error {
 	b.credential.Revoke(more)
+	b.noteAdded()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	all := b.credential.Revocations()
@@ -78,6 +83,17 @@ func (b *Blocklist) Add(more *pki.Revocations) error {
 	}
 	b.saved = all
 	return nil
+}
+
+// awaitFirstAdd reports whether a list has been added. It waits a little, so that members join as soon as their cluster is founded.
+func (b *Blocklist) awaitFirstAdd(ctx context.Context) bool {
+	select {
+	case <-b.added:
+		return true
+	case <-time.After(catchUpTime):
+	case <-ctx.Done():
+	}
+	return false
 }
 
 // Serve lets a manager add to the list, and a store read it.

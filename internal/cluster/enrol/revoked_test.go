@@ -1,13 +1,17 @@
 package enrol
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/testing/knownbug"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -31,12 +35,23 @@ func TestSavedRevocationsHoldOnlyInTheirOwnCluster(t *testing.T) {
 }
 
 func TestAOnceRevokedNameCanJoinBeforeTheManagersAreRestored(t *testing.T) {
-	authority, managers, server := manager(t)
+	t.Parallel()
+	authority, managers, server, blocklist := emptyManager(t)
 	m := Member{File: must.Get(NewFile(authority, pki.Node, managers, time.Hour)), Dir: t.TempDir(), Name: "n1"}
-	node := must.Have(m.Join(t.Context()))(t)
-	server.Credential.Revoke(new(pki.Revocations).Raised(pki.Named(pki.Node, "n1"))) // as the backup says
-	knownbug.Expect(t, "once-revoked-name-joins-empty-managers", server.Credential.Revocations().Check(node.Identity()))
-
-	m.Dir = t.TempDir()
-	must.Pass(t, server.Credential.Revocations().Check(must.Have(m.Join(t.Context()))(t).Identity()))
+	stolen := Member{File: must.Get(NewFile(authority, pki.Node, managers, 2*time.Hour)), Dir: t.TempDir(), Name: "n2"}
+	var node *pki.Credential
+	var joining errgroup.Group
+	joining.Go(func() (err error) {
+		node, err = m.Join(t.Context())
+		return err
+	})
+	if _, err := stolen.ask(t.Context(), authority.Anonymous(), pki.Node); !errors.Is(err, outcome.ErrRefused) {
+		t.Errorf("an empty manager answered a token with %v", err)
+	}
+	must.Pass(t, blocklist.Add(new(pki.Revocations).Raised(pki.Named(pki.Node, "n1"), pki.TokenSubject(stolen.File.Token)))) // as the backup says
+	must.Pass(t, joining.Wait())
+	must.Pass(t, server.Credential.Revocations().Check(node.Identity()))
+	if _, err := stolen.Join(t.Context()); err == nil || !strings.Contains(err.Error(), "token has been revoked") {
+		t.Errorf("a join with the revoked token gave %v", err)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -22,16 +23,20 @@ type request struct {
 
 var sign = rpc.Op[request, []byte](1)
 
-// Serve signs certificates on a manager. It needs neither a leader nor a quorum.
-func Serve(server *rpc.Server, authority *pki.Authority) {
+// Serve signs certificates on a manager. A renewal needs neither a leader nor a quorum. A join with a token is refused until
+// a leader has added to the blocklist, since an empty or outdated manager cannot tell whether the token or the name was revoked.
+func Serve(server *rpc.Server, authority *pki.Authority, blocklist *Blocklist) {
 	server.Handle(service, []pki.Role{"", pki.Node, pki.Store}, func(_ context.Context, peer rpc.Peer) rpc.Handler {
 		mux := rpc.NewMux()
-		sign.Handle(mux, func(_ context.Context, r request) ([]byte, error) {
+		sign.Handle(mux, func(ctx context.Context, r request) ([]byte, error) {
 			if err := permit(authority, peer.Identity, r); err != nil {
 				return nil, err
 			}
 			if peer.Role != "" {
 				return authority.Sign(r.Role, r.Name, peer.Generation, r.PublicKey)
+			}
+			if !blocklist.awaitFirstAdd(ctx) {
+				return nil, outcome.Refused("this manager has not heard from a leader; members join after `placewell bootstrap` or `placewell restore managers`")
 			}
 			revoked := server.Credential.Revocations()
 			if revoked.Count(pki.TokenSubject(r.Token)) > 0 {
