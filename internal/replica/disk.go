@@ -109,7 +109,7 @@ func (g *Group) runPreparer() error {
 			if g.nearlyFull() {
 				continue
 			}
-			if err := g.log.Prepare(); err != nil {
+			if err := g.log.Prepare(g.ctx); err != nil {
 				return fmt.Errorf("preparing a log file: %w", err)
 			}
 		}

@@ -22,7 +22,7 @@ func BenchmarkAppend(b *testing.B) {
 				must.Pass(b, err)
 				defer log.Close()
 				for reuse && !log.Long(0) {
-					must.Pass(b, log.Prepare())
+					must.Pass(b, log.Prepare(b.Context()))
 					must.Pass(b, log.Append(Record{Entries: entries(1, 1, 1, 16<<20)}))
 				}
 				for b.Loop() {

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -49,8 +50,8 @@ func (l *Log) Trim(index uint64) error {
 func (l *Log) WantsSpare() <-chan struct{} { return l.wantsSpare }
 
 // Prepare writes a file of zeros for the next segment, unless there is one to
-// reuse. Only one may run at a time.
-func (l *Log) Prepare() error {
+// reuse. Only one may run at a time. If ctx ends, it leaves a file that Open removes.
+func (l *Log) Prepare(ctx context.Context) error {
 	if l.hasSpare() {
 		return nil
 	}
@@ -67,7 +68,7 @@ func (l *Log) Prepare() error {
 	for size := int64(0); size < l.segmentSize && err == nil; size += int64(len(zeros)) {
 		rester.Rest(rest)
 		if _, err = file.Write(zeros); err == nil {
-			err = file.SyncData()
+			err = errors.Join(file.SyncData(), ctx.Err())
 		}
 	}
 	if err = errors.Join(err, file.Close()); err != nil {

@@ -80,7 +80,7 @@ func TestPowerCuts(t *testing.T) {
 						trimmed = first - 1
 						err = log.Trim(trimmed)
 					} else if random.IntN(4) == 0 {
-						err = log.Prepare()
+						err = log.Prepare(t.Context())
 					}
 				}
 			}

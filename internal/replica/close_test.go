@@ -1,0 +1,39 @@
+package replica
+
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// The whole file takes 64 syncs, which on a busy disk is longer than a stop may take.
+func TestAStopAbandonsTheLogFileThatIsBeingPrepared(t *testing.T) {
+	t.Parallel()
+	running, stopped := context.WithCancel(t.Context())
+	defer stopped()
+	var pieces atomic.Int32
+	c := newGroup(t, 1, func(config *Config) {
+		config.LogBytes = 16 << 20
+		config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, ".spare") {
+				pieces.Add(1)
+				<-running.Done()
+			}
+			return nil
+		}))
+	})
+	only := c.members[0]
+	context.AfterFunc(only.ctx, stopped)
+	const keys = 500
+	c.write(0, keys)
+	c.await("the first piece of the file", func() bool { return pieces.Load() > 0 })
+	c.stop(only)
+	if pieces.Load() != 1 {
+		t.Errorf("the stop waited for %d pieces", pieces.Load())
+	}
+	c.start(only)
+	c.expect(keys)
+}
