@@ -33,5 +33,4 @@ A model that had not read the code followed the manual, on two cores of a shared
 The pages on operations and data each held several topics, and the rules for data of earlier releases were spread over four pages. Credentials, hosts, upgrading and schemas now have a page each.
 The manual is no shorter for it, since its rules were kept. The page on faults still gives the thresholds of the runtime's detectors, because those are the rules in force.
 
-The dashboard's picture is of `trial workloads/larkspur.json --machines 9 --managers 3 --zones 3 --rate 200 --memory-scale 0.05 --time-scale 0.3`, in headless Chromium at a width of 1,440.
-Workloads have no tasks, so two were added to the trial's template for that run.
+The dashboard's picture is of `trial workloads/larkspur.json --machines 9 --managers 3 --zones 3 --rate 200 --memory-scale 0.05 --time-scale 0.5`, in headless Chromium at a width of 1,440.
