@@ -177,7 +177,8 @@ func (n *node) tell() {
 		}
 		drained := idle && n.holder.Rights().Closed(v, n.clock())
 		asleep := v == n.holder.Rights().Standby
-		status.Versions = append(status.Versions, control.VersionStatus{Version: v, Drained: drained, Quiet: drained, Asleep: asleep})
+		// No work outlasts a request here. A wait for quiet would hide a drain that ends too early.
+		status.Versions = append(status.Versions, control.VersionStatus{Version: v, Drained: drained, Quiet: true, Asleep: asleep})
 	}
 	n.send(n.host, l.host, func() { l.hear(status) })
 }
