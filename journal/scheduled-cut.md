@@ -227,3 +227,7 @@ No message changed, and neither did the leader or the node. In two runs of three
 
 **What was not.** The longest hold will stay near the length of a stall on such hosts, so the goal of 20 ms is still missed there. A request that arrives just before its host stops waits out the stall with or without a cut.
 Only a gateway that is never closed would keep the stall out of the figure, and the promise of no going back rules that out. Subtracting stalls would improve the figure and no request, so we left them in.
+
+**Checks.** Seeds 1 to 40,000 of the simulation pass, with 201,457 cuts. `TestGatewaysHearLateFromFollowers` passed with 51 real nodes, and caught `countdown-opens-green`. It missed `countdown-keeps-blue` in both of two runs, the first with a
+weaker form of the patch. Before this change it caught that in one run, with 7 violations in 80,663 attempts, and another run ended early. All ran on three cores of a busy host, so we do not know whether the change made the audit less sensitive.
+`TestFollowersCountDownToTheSameInstant` caught that patch in 5 runs of 5.
