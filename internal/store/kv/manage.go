@@ -2,11 +2,13 @@ package kv
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -18,7 +20,7 @@ func (c *Client) Probe(ctx context.Context, servers []string) error {
 	}
 	var database string
 	for i, address := range servers {
-		d, err := c.Describe(ctx, address)
+		d, err := repeatIfUnknown(func() (Description, error) { return c.Describe(ctx, address) })
 		if i == 0 {
 			database = d.Database
 		}
@@ -115,11 +117,24 @@ func (c *Client) SetUpNewest(ctx context.Context, m *Map) error {
 
 func (c *Client) found(ctx context.Context, servers []string) (err error) {
 	for _, address := range servers {
-		if _, err = callServerWith(ctx, c, address, OpFound, Founding{servers}); err == nil {
+		_, err = repeatIfUnknown(func() (struct{}, error) { return callServerWith(ctx, c, address, OpFound, Founding{servers}) })
+		if err == nil {
 			break
 		}
 	}
 	return err
+}
+
+// repeatIfUnknown makes a call that is harmless to repeat, since a client gives up a connection at a short stall.
+// A server that is down or paused ends it sooner, as a failed dial is a refusal.
+func repeatIfUnknown[Resp any](call func() (Resp, error)) (reply Resp, err error) {
+	const tries = 3
+	for range tries {
+		if reply, err = call(); !errors.Is(err, outcome.ErrUnknown) {
+			break
+		}
+	}
+	return reply, err
 }
 
 // RaiseFloor returns nil once every shard refuses writes from versions below the
