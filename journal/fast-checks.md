@@ -119,3 +119,23 @@ By that count it fails once in 13,000 runs. It passed 340.
 The planner's tests of zones spent nine tenths of their CPU on finding the first layouts. Those that began alike now copy one cluster, and the simulated machines keep their replicas in a slice.
 Together these took the package from 183 s of CPU to 161 s without the race detector, in one run each on a shared host. They were not measured apart.
 Of the 96 tests that were compared, 95 end with the same placement and latencies as before. The other takes its cases in a map's order, and so differs from run to run.
+
+## The README's commands on two cores
+
+Each ran once at b9754e94, in a fresh clone, with the dependencies already in Go's build cache. All passed. Memory is the peak of the anonymous memory of all processes, sampled each second.
+
+| command | time | memory |
+| --- | --- | --- |
+| `up examples/hello`, until it serves | 38 s | 0.5 GiB |
+| `up .` in a new module | 14 s | 0.2 GiB |
+| The trial | 152 s | 1.7 GiB |
+| `go test -race -count=1 -timeout 30m ./...` | 29 minutes, with about 3 minutes of other work on the same cores. The longest package was the planner's, at 811 s | 5.8 GiB |
+
+Two whole runs of `.ci/run` shared their cores with other work. Their failures led to three fixes: of [the check of upgrades](bugs/upgrade-check-needs-a-warm-module-cache.md),
+[a dropped peer's timeout](bugs/dropped-peer-keeps-its-long-timeout.md) and [a shard's founding](bugs/short-stall-fails-a-new-shard.md). Three more tests failed once each, and are **not fixed**.
+
+| test | probable cause |
+| --- | --- |
+| `TestLoseAShardAndRestoreTheStore` | Requests were refused for overload before any fault. Its deploy took 16 s, against 1.4 s in a run alone, which passed |
+| `TestRepliesDroppedBehindAProxyThatRetries` | Repeats were refused for overload, on hosts whose load was over 2. The test sends a first request again if that is refused, but not its repeat |
+| `TestProcessRestartedOnAnotherVersionsPort` | In the same seconds, its steps were so slow that its partition outlasted the leases. It also restarts processes during that partition until their ports are swapped by chance, so a long run of bad luck would do the same |
