@@ -142,3 +142,19 @@ It found nothing in those of calls that overtake a write, tasks' admission and d
 
 `TestNewHolderDoesNotCommitItsOwnMove` changed after that review, and a model that did not write the change read it. It is as strict: twenty runs must still log the move and meet the same checks.
 A seed whose move is never logged now only has to heal.
+
+## Changes after 3ec4e7fd, up to 7778d56e
+
+A model that wrote none of these read every test that lost a line. No test was removed. Every verdict is by reading, and is model-labelled.
+
+| test | verdict |
+| --- | --- |
+| `TestOtherGoroutinesShareTheOuterContextWhileABodyRuns` | **Weaker, as its contract now is.** Its body waited for the other goroutine, which is [now refused](outer-context.md). It no longer forces the two to overlap. `TestWorkersThatShareAContextWaitOnlyForTheBodiesThatAreOpen` does, for writes and transactions but not for calls |
+| `TestAnOverloadedRecordGoesOnCommitting`, `TestEveryAuditBesideTransfersFindsTheWholeSum` | As strict. `state.Outside` keeps their transactions side by side |
+| `TestADrainDoesNotWaitForAModuleThatIsShortOfReplicas` | Stricter. Its old seeds are now asserted by `TestADrainingMachineIsTheFirstToGiveUpAModule`, and two others show what is left |
+| `TestARestoreThatStopsNoShardLeavesNoFault`, `TestAOnceRevokedNameCanJoinBeforeTheManagersAreRestored` | Stricter. They were expected failures, and now assert the right behaviour and one more case |
+| `TestADaemonWhoseLimitsWereResetLeavesTheIdleClass` | Stricter where it runs. **It skips without `CAP_SYS_NICE`,** which the fix needs too, so no test shows the bug on such a host |
+| `TestCommandsRefuseAGroupThatOneZoneWouldStop` | Its assertions are the same. Its store servers are now given certificates, since a new one no longer greets managers before `bootstrap` |
+| The rollout simulation's nodes and followers | Stricter. A wait for quiet no longer covers for the drain. The old follower stays, as that of v0.6.0, in two seeds of three |
+| The sabotage `countdown-keeps-blue` | **The audit no longer caught it,** in [two runs](scheduled-cut.md). Only `TestFollowersCountDownToTheSameInstant` is known to |
+| The other four sabotage patches, and the tests of joining and of the log's files | They follow the code or a signature |
