@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/cores"
 	"github.com/placewell/placewell/internal/cluster/lease"
+	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 // setIdle makes the cores idle for that many ticks in 10.
@@ -134,4 +137,40 @@ func serveABurst(t *testing.T, span, late time.Duration, idle uint64) {
 		clients.Wait()
 		time.Sleep(time.Second)
 	})
+}
+
+// The gate has had no time to learn their network's jitter, and so takes it for a queue.
+func TestManyClientsThatConnectAtOnceAreNotRefused(t *testing.T) {
+	if refused := refusedOfNewClients(t, time.Millisecond); refused > 0 {
+		t.Errorf("over an even network, %d were refused", refused)
+	}
+	var wrong error
+	if refused := refusedOfNewClients(t, 100*time.Millisecond); refused > 0 {
+		wrong = fmt.Errorf("%d were refused, at the load that had just been served", refused)
+	}
+	knownbug.Expect(t, "jittery-clients-are-refused", wrong)
+}
+
+// refusedOfNewClients sends a busy gateway a level load for 3 s. In the last second, each request is from a new client.
+func refusedOfNewClients(t *testing.T, jitter time.Duration) int32 {
+	var refused atomic.Int32
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, func(http.ResponseWriter, *http.Request) { time.Sleep(50 * time.Millisecond) })
+		r.setIdle(0)
+		random := rand.New(rand.NewPCG(1, 2))
+		var clients sync.WaitGroup
+		for began := time.Now(); time.Since(began) < 3*time.Second; time.Sleep(4 * time.Millisecond) {
+			if time.Since(began) >= 2*time.Second {
+				r.NoteHandshake(time.Duration(random.Int64N(int64(jitter))))
+			}
+			clients.Go(func() {
+				if r.post("/only", "").Code == http.StatusServiceUnavailable {
+					refused.Add(1)
+				}
+			})
+		}
+		clients.Wait()
+		time.Sleep(time.Minute)
+	})
+	return refused.Load()
 }
