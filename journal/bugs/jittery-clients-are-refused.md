@@ -13,3 +13,4 @@ The same load then drew no refusal.
 In one run of two, attempts began to time out after 20 s, with no refusal. The single client may have run out of ports, but we did not confirm that.
 
 **Tests.** `TestClientsOnAJitteryNetworkAreNoStorm` and `TestAGatewayWithIdleCoresServesHoweverLateHandshakesAre`.
+`TestManyClientsThatConnectAtOnceAreNotRefused` shows what remains, as an expected failure: 62 of 250 new clients are refused.

@@ -29,5 +29,6 @@ They had not ended after 67 s at two fifths and 90%.
 **What has been fixed.** [The gateway now bounds such clients' connections](../overload-connections.md), and slows them even when it has no lease. The burst in the third row
 now ends in 23 s, and no lease is lost. What remains is the case in which the attempts and their connections need nearly all of the CPU, as stock clients' do at three times the best rate. The shipped HAProxy file cures that.
 [A later entry](../overload-handshakes.md) counts the packets, and gives the rate from which it happens.
+[Another](../overload-echoes.md) shows why refusals return after the burst.
 
 **Test.** `TestAFleetWithNoCPUToSpareRecoversFromRetries` is expected to fail. It shows the lasting refusals. No test shows the lost leases, which need real packets.
