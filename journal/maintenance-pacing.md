@@ -49,7 +49,7 @@ The manual allowed 934 MiB. Past 20 million records, 17 arenas of glibc's alloca
 ended at 426 MiB with many arenas and 342 with one, for the same CPU. The systemd unit first set `MALLOC_ARENA_MAX=1`, which left out containers and every other way to start a server.
 `placewell store` now starts itself again with that variable. A call of `mallopt` would need C in the program.
 
-The run of 50 million ended before its sweep and move, since I starved it with another job and a write of the fill timed out. The manual has those for 20 million.
+The run of 50 million ended before its sweep and move, since I starved it with another job and a write of the fill timed out. [Later runs](runs/large-store.txt) have those, with three replicas.
 
 ## The soak
 
