@@ -50,6 +50,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [overlapped-claims](overlapped-claims.md) | Writing a key's claim and answer during the request's hops |
 | [overload-connections](overload-connections.md) | Stopping a storm of connections, and shedding at the proxy |
 | [overload-handshakes](overload-handshakes.md) | Where a storm's CPU goes, handshakes as its signal, and turns for TLS |
+| [overload-echoes](overload-echoes.md) | Why refusals return after a burst, and a cure that was not shown to be better |
 | [load-balancer](load-balancer.md) | Keeping HAProxy to the plan, and entering at a key's owner |
 | [express-lane](express-lane.md) | Plain HTTP/1.1 without net/http, and handing it the rest |
 | [gateway-cost](gateway-cost.md) | What a request touches in its gateway on real machines, and how much of that could go |
@@ -87,6 +88,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [shared-rows](shared-rows.md) | The rules that transactions, backups and moves share |
 | [transactions-in-the-store](transactions-in-the-store.md) | Locks, decisions and counters, and where they depart from the design |
 | [transactions-in-programs](transactions-in-programs.md) | Who commits, the outcome `aborted`, and where a booking's CPU goes |
+| [outer-context](outer-context.md) | Why work on a transaction's outer context waits for its body |
 | [tasks](tasks.md) | How tasks are stored and claimed |
 | [indexes](indexes.md) | Why indexes are declared by fields, and tolerate stale entries |
 | [booking-cost](booking-cost.md) | Where an atomic booking's CPU goes, and writes that travel together |
@@ -153,6 +155,9 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [check-errors](check-errors.md), [check-records](check-records.md), [check-store](check-store.md), [check-groups](check-groups.md), [check-promises](check-promises.md), [check-faults](check-faults.md), [check-callers-and-settings](check-callers-and-settings.md) | Model-labelled attempts to break each rule of v0.7.0 |
 | [check-backup](check-backup.md), [check-moves](check-moves.md), [check-overload](check-overload.md), [check-path](check-path.md), [check-rollouts](check-rollouts.md), [check-transactions-in-programs](check-transactions-in-programs.md), [check-transactions-in-the-store](check-transactions-in-the-store.md), [check-zones](check-zones.md) | Model-labelled attempts to break the new features of v0.7.0 |
 | [check-handshakes](check-handshakes.md), [check-idle-class](check-idle-class.md), [check-indexes](check-indexes.md), [check-manual](check-manual.md), [check-tasks](check-tasks.md), [check-writes](check-writes.md) | The same for tasks, indexes, the manual and the later work on speed |
+| [check-meetings](check-meetings.md) | Where transactions, counters, tasks and indexes meet moves and restores |
+| [check-cases](check-cases.md) | A model-labelled run of every script that shows a former bug |
+| [promises](promises.md) | A model-labelled list of the promises of v0.7.0 |
 | [changed-tests](changed-tests.md) | A model's review of the tests that changed after v0.5.0 |
 | [fault-tracing](fault-tracing.md) | Tying each failed request to a machine, and the fault goals at peak load |
 | [names](names.md) | Private names that were replaced; older entries use the old ones |
