@@ -109,6 +109,8 @@ func sendCopies(from *net.IPConn, datagram []byte, to net.Addr) {
 // limitMTU gives the paths to the cluster's members an MTU of 1,500 bytes. Links that are open
 // keep their larger datagrams, which the kernel then cuts into fragments.
 func (r *rig) limitMTU() {
+	// Loopback would pass the datagrams of one write as a single large packet, which no wire does.
+	must.Pass(r.t, run("ip", "link", "set", "lo", "gso_max_segs", "1"))
 	for _, m := range r.Members() {
 		// Without src, a client would come from the address of whichever gateway it calls, and its retries would be a stranger's.
 		must.Pass(r.t, run("ip", "route", "add", "local", m.IP.String(), "dev", "lo", "table", "local", "src", "127.0.0.1", "mtu", "1500"))
