@@ -24,16 +24,25 @@ type release struct {
 }
 
 var (
-	previous = &release{name: "v0.6.0", checkout: flag.String("previous", "", "a checkout of v0.6.0")}
+	previous = &release{name: "v0.7.0", checkout: flag.String("previous", "", "a checkout of v0.7.0")}
+	merging  = &release{name: "v0.6.0", checkout: flag.String("merging", "", "a checkout of v0.6.0")}
 	retired  = &release{name: "v0.5.0", checkout: flag.String("retired", "", "a checkout of v0.5.0")}
 	oldest   = &release{name: "v0.4.0", checkout: flag.String("oldest", "", "a checkout of v0.4.0")}
-	earlier  = []*release{previous, retired, oldest}
+	earlier  = []*release{previous, merging, retired, oldest}
 )
 
 // cores keeps the other tests of upgrades from running beside the one under load, in which no request may fail.
 var cores sync.RWMutex
 
 var shapes = []string{"old", "both", "new"}
+
+// runnable returns the first release from e on whose programs still run.
+func (e *release) runnable() *release {
+	if e == previous {
+		return previous
+	}
+	return merging
+}
 
 // source returns the checkout, or skips the test.
 func (e *release) source(t *testing.T) string {

@@ -33,23 +33,23 @@ func TestUpgradeOpensEarlierDisks(t *testing.T) {
 			r.t.Fatalf("the status was %+v, and is %+v", before, after)
 		}
 		r.ok("freeze", "--undo")
-		if e != previous {
+		if e != e.runnable() {
 			refusesRetiredBuilds(r)
 		}
 		r.awaitService()
 		r.count(1, 3)
-		r.deployRebuilt()
+		r.deployRebuilt(e)
 		r.count(1, 4)
 		isClosedTo(r, e)
 	})
 }
 
-// refusesRetiredBuilds starts with a build of a retired release as the one that serves, and ends with one of the previous release.
+// refusesRetiredBuilds starts with a build of a retired release as the one that serves, and ends with one of v0.6.0.
 func refusesRetiredBuilds(r *rig) {
 	r.awaitProblem("24081e0")
 	r.awaitProblem("the build is refused")
 	r.says(r.deploy(r.binary("both")), "24081e0", "build it again")
-	must.Pass(r.t, r.deploy(previous.binaries(r.t)+"/both"))
+	must.Pass(r.t, r.deploy(merging.binaries(r.t)+"/both"))
 	r.says(r.try("rollback"), "24081e0")
 }
 
@@ -63,8 +63,8 @@ func isClosedTo(r *rig, e *release) {
 	servers := slices.Concat(r.Managers, r.Shards[0])
 	r.restartOn(e.binaries(r.t), servers...)
 	r.awaitLog("unknown format of the managers' state", r.Managers...)
-	r.awaitLog("has format 3", r.Shards[0]...)
-	r.says(r.restore("managers", "managers"), "its format is 3")
+	r.awaitLog("has format 4", r.Shards[0]...)
+	r.says(r.restore("managers", "managers"), "its format is 4")
 
 	// They have harmed nothing.
 	r.restartOn(today(), r.Members()...)
@@ -81,7 +81,7 @@ func isClosedTo(r *rig, e *release) {
 // The stores' disks and the backups are of an earlier release. The shards of v0.4.0
 // have no seal, and were not told of every map.
 func TestUpgradeRestoresEarlierBackups(t *testing.T) {
-	forEachRelease(t, func(r *rig, _ *release) {
+	forEachRelease(t, func(r *rig, e *release) {
 		r.backUp("managers", "managers")
 		r.backUp("store", "store")
 		second := r.newShard("second")
@@ -96,7 +96,7 @@ func TestUpgradeRestoresEarlierBackups(t *testing.T) {
 			m.Kill()
 		}
 		r.install(today(), "placewell")
-		r.install(previous.binaries(r.t), shapes...)
+		r.install(e.runnable().binaries(r.t), shapes...)
 		r.start(slices.Concat(stores, r.Machines)...)
 		r.empty(r.Managers...)
 		_ = r.restore("managers", "managers") // It gives the verdict only if the shards have their leaders by then.
@@ -113,14 +113,17 @@ func TestUpgradeRestoresEarlierBackups(t *testing.T) {
 		r.says(r.restore("store", "store"), "counters", "state.From")
 		r.start(r.Machines...)
 		r.sweep()
-		r.deployRebuilt("--allow-breaking") // The shape "new" had a field again, in a form that "both" keeps.
+		r.deployRebuilt(e, "--allow-breaking") // The shape "new" had a field again, in a form that "both" keeps.
 		r.count(1, 2)
 	})
 }
 
 // deployRebuilt follows an earlier release's "both" with this release's build of it, once that has swept.
-func (r *rig) deployRebuilt(flags ...string) {
+func (r *rig) deployRebuilt(e *release, flags ...string) {
 	rebuilt := today() + "/rebuilt"
+	if e == previous { // Its schemas have numbers.
+		rebuilt = today() + "/both"
+	}
 	must.Eventually(r.t, "the rebuilt program is accepted", func() bool { return r.deploy(rebuilt, append(flags, "--dry-run")...) == nil })
 	must.Pass(r.t, r.deploy(rebuilt, flags...))
 }
@@ -154,15 +157,17 @@ func TestUpgradeOpensABackupFromInsideAWindow(t *testing.T) {
 		r.ok("shard", "add", addressesOf(r.Shards[0]))
 		must.Pass(r.t, r.restore("store", "store"))
 		r.start(r.Machines...)
-		if e != previous {
-			must.Pass(r.t, r.deploy(previous.binaries(r.t)+"/both"))
+		if e != e.runnable() {
+			must.Pass(r.t, r.deploy(merging.binaries(r.t)+"/both"))
 		}
 		r.awaitService()
-		r.says(r.deploy(today()+"/rebuilt", "--allow-breaking"), "counters", "has swept the table")
+		if e != previous { // Its records have one form.
+			r.says(r.deploy(today()+"/rebuilt", "--allow-breaking"), "counters", "has swept the table")
+		}
 
 		setWindow("1s")
 		r.restartOn(today(), r.Managers...)
-		r.deployRebuilt("--allow-breaking") // Restored managers keep the old form, in case a version that they do not know wrote it.
+		r.deployRebuilt(e, "--allow-breaking") // Restored managers keep the old form, in case a version that they do not know wrote it.
 		r.count(1, 4)
 		r.expectBody("/add/late/1", "8")
 	})

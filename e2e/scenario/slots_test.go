@@ -88,24 +88,24 @@ func TestUpgradeMustEndBeforeASlotIsMoved(t *testing.T) {
 	r := newEarlierRig(t, previous)
 	second := r.newShard("second")
 	r.ok("shard", "add", addressesOf(second))
-	for _, stage := range []struct {
-		upgraded []*local.Member
-		refusal  string
-	}{{nil, "every manager"}, {r.Managers, "every node"}, {r.Machines, "is built with v0.6.0"}} {
-		r.restartOn(today(), stage.upgraded...)
-		must.Eventually(t, "the refusal names "+stage.refusal, func() bool {
+	refused := func(refusal string) {
+		must.Eventually(t, "the refusal names "+refusal, func() bool {
 			err := r.try("shard", "remove", "2")
 			if err == nil {
 				t.Fatal("the shard was removed")
 			}
-			return strings.Contains(err.Error(), stage.refusal)
+			return strings.Contains(err.Error(), refusal)
 		})
 	}
-	r.says(r.try("shard", "add", addressesOf(r.newShard("third"))), "every store server must run v0.7.0")
+	r.restartOn(today(), r.Managers...)
+	refused("every store server must run v0.8.0")
+	r.says(r.try("shard", "add", addressesOf(r.newShard("third"))), "every store server must run v0.8.0")
+	must.Pass(t, r.deploy(merging.binaries(t)+"/old", "--allow-breaking"))
+	refused("is built with v0.6.0")
 }
 
 func TestUpgradeCannotBeUndoneByADeployOnceASlotHasMoved(t *testing.T) {
-	old := filepath.Join(previous.binaries(t), "old")
+	old := filepath.Join(merging.binaries(t), "old")
 	r := newRig(t, local.Options{Machines: 1, Lease: shortLease})
 	r.ok("shard", "add", addressesOf(r.newShard("second")))
 	r.ok("shard", "move", "0", "2")

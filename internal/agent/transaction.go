@@ -10,7 +10,6 @@ import (
 	"github.com/placewell/placewell/internal/agent/goroutine"
 	"github.com/placewell/placewell/internal/agent/txn"
 	"github.com/placewell/placewell/internal/base/outcome"
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/store/kv"
@@ -20,7 +19,7 @@ import (
 // Each call in a transaction gets a scope of its own, as a timed one does, and that holds its txn.Scope.
 // So a call outside a transaction pays only for the tests of a pointer and a flag.
 
-var errOldGateway = outcome.Refused("the route is Atomic, and its gateway or a manager runs Placewell %s; upgrade it to %s", release.Previous, release.Current)
+var errNotBegun = outcome.Refused("the route is Atomic, and its gateway has not begun a transaction")
 
 var (
 	errLateStatus  = errors.New("the handler of an Atomic route gave an error status after its response had begun as a success")
@@ -60,7 +59,7 @@ func (s *scope) closeTransaction() {
 func (a *Agent) transactionOf(ctx context.Context, x *relay.Exchange) (*txn.Scope, error) {
 	switch {
 	case !x.Atomic():
-		return nil, errOldGateway
+		return nil, errNotBegun
 	case x.Transaction() == "":
 		return txn.New(ctx, a.data), nil
 	}

@@ -25,6 +25,8 @@ const (
 	// Managers of v0.6.0 set these once all the managers, and then all the gateways, had left v0.5.0.
 	managersLeftV05Key = records.Key[bool]("upgraded")
 	gatewaysLeftV05Key = records.Key[bool]("gateways upgraded")
+	// Managers of v0.7.0 set this when they had dated the unbound keys.
+	datedByV07Key = records.Key[bool]("upgraded to v0.7.0")
 )
 
 // mayHaveHadV05 reports whether gateways of v0.5.0 may have served until now, which raising the format then records.
@@ -36,7 +38,8 @@ func (r *leaderState) mayHaveHadV05() (bool, error) {
 	last, err1 := unboundKeysKey.Get(log)
 	managersLeft, err2 := managersLeftV05Key.Get(log)
 	gatewaysLeft, err3 := gatewaysLeftV05Key.Get(log)
-	return !managersLeft || !last.IsZero() && !gatewaysLeft, errors.Join(err1, err2, err3)
+	dated, err4 := datedByV07Key.Get(log)
+	return !dated && (!managersLeft || !last.IsZero() && !gatewaysLeft), errors.Join(err1, err2, err3, err4)
 }
 
 // checkCallerHeader refuses a deploy or rollback that names callers otherwise than a version which may

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/finder"
@@ -20,21 +19,21 @@ import (
 // maxControls bounds the pairs kept apart, and the drained machines.
 const maxControls = 5000
 
-// deployForOlder answers an older command, which drops what it does not know of a newer program's description.
-func (r *leaderState) deployForOlder(ctx context.Context, d admin.Deploy) (admin.Rollout, error) {
-	if d.Release.Program.Release > release.Previous {
+// deployWhole refuses an older command, which drops what it does not know of a newer program's description.
+func (r *leaderState) deployWhole(ctx context.Context, d admin.Deploy) (admin.Rollout, error) {
+	if runs := operatorOf(ctx).Release; d.Release.Program.Release > runs {
 		return admin.Rollout{}, fmt.Errorf("this placewell command is of %s, and the program is built with %s; upgrade the command to deploy it",
-			release.Previous, d.Release.Program.Release)
+			runs, d.Release.Program.Release)
 	}
 	return r.deploy(ctx, d)
 }
 
 // commands returns the operators' service.
-func (m *manager) commands(deploy func(*leaderState, context.Context, admin.Deploy) (admin.Rollout, error)) *rpc.Mux {
+func (m *manager) commands() *rpc.Mux {
 	mux := rpc.NewMux()
 	finder.OpLeader.Handle(mux, m.whoLeads)
 	m.tunnels.Handle(mux)
-	command(m, mux, admin.OpDeploy, deploy)
+	command(m, mux, admin.OpDeploy, (*leaderState).deployWhole)
 	command(m, mux, admin.OpRollbackTo, (*leaderState).deploy)
 	command(m, mux, admin.OpSettings, (*leaderState).nextSettings)
 	command(m, mux, admin.OpAwait, (*leaderState).await)

@@ -47,9 +47,7 @@ func (r *leaderState) deploy(ctx context.Context, d admin.Deploy) (admin.Rollout
 		ID: d.ID, Rollback: d.Rollback, AllowBreaking: d.AllowBreaking, KeepSettings: d.KeepSettings && !d.Rollback, Patience: d.Patience,
 		JudgeFor: max(cmp.Or(d.JudgeFor, judge.DefaultWatch), 0), Exempt: d.Exempt, Urgent: d.Urgent, Note: rollout.Note{By: d.By, Message: d.Message},
 	}
-	if r.upgraded() {
-		request.Note.Credential = operatorOf(ctx).Name
-	}
+	request.Note.Credential = operatorOf(ctx).Name
 	if d.Rollback {
 		return r.rollBack(ctx, request, d)
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/placewell/placewell/internal/base/clock"
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/manager/evacuation"
@@ -25,7 +24,7 @@ func (d *dispatcher) evacuate(serving control.Version, snapshot fleet.Snapshot) 
 			machines = append(machines, evacuation.Machine{
 				Name: n.Machine.Name, Zone: n.Machine.Zone, Cores: n.Machine.Cores, CPU: min(n.CPU, 1),
 				Loss: n.RecentLoss(), Ready: v != nil && v.readyOn(n), Overloaded: n.Overloaded,
-				Drained: controls.Drains(n.Machine.Name, n.Machine.Zone), Older: n.Machine.Release < release.Current,
+				Drained: controls.Drains(n.Machine.Name, n.Machine.Zone),
 			})
 		}
 	}
@@ -107,7 +106,7 @@ func (r *leaderState) checkZoneDrain(zone string) error {
 	if !exists {
 		return fmt.Errorf("no machine or server is in a zone named %q", zone)
 	}
-	return r.requireUpgraded("draining a zone")
+	return nil
 }
 
 // zoneContacts chooses Orders.ZoneContacts. Nodes that are up come first. The others count

@@ -155,7 +155,7 @@ func (h *healer) remember(view heal.View) {
 			delete(h.lastUp, address)
 		}
 	}
-	if h.upgraded() && !maps.Equal(h.known, h.logged) && h.commit(serversKey.Set(h.known)) == nil {
+	if !maps.Equal(h.known, h.logged) && h.commit(serversKey.Set(h.known)) == nil {
 		h.logged = maps.Clone(h.known)
 	}
 }

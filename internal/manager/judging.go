@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/notice"
@@ -46,11 +45,6 @@ func (j *judging) report(machine control.Machine, report control.Report, placers
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.judge.Report(clock.Now(), machine.Name, report)
-	if machine.Release < release.Current {
-		for _, profile := range report.Profiles {
-			j.judge.LacksRedirects(profile.Version)
-		}
-	}
 }
 
 // progress returns what the verdict on a rollout waits for, or "".

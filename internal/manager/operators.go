@@ -2,19 +2,16 @@ package manager
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/auditlog"
-	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 // acceptOperator gives each operator the commands of its role.
 func (m *manager) acceptOperator() func(context.Context, rpc.Peer) rpc.Handler {
-	mux, older := m.commands((*leaderState).deploy), m.commands((*leaderState).deployForOlder)
+	mux := m.commands()
 	command(m, mux, admin.OpBeginCommand, (*leaderState).beginCommand)
 	command(m, mux, admin.OpEndCommand, (*leaderState).endCommand)
 	command(m, mux, admin.OpAudit, func(r *leaderState, _ context.Context, below uint64) ([]admin.AuditEntry, error) {
@@ -24,11 +21,8 @@ func (m *manager) acceptOperator() func(context.Context, rpc.Peer) rpc.Handler {
 		m.sightings.note(peer.Role, peer.Name)
 		allowed := func(op uint16) bool { return admin.Allows(peer.Role, op) }
 		serve := mux.Only(allowed, admin.Denial(peer.Role))
-		if peer.Release < release.Current && peer.Role == pki.Admin {
-			serve = m.auditingOlder(older.Serve)
-		}
 		return func(ctx context.Context, op uint16, request, reply []byte) ([]byte, error) {
-			return serve(context.WithValue(ctx, operatorKey{}, peer.Identity), op, request, reply)
+			return serve(context.WithValue(ctx, operatorKey{}, peer), op, request, reply)
 		}
 	}
 }
@@ -36,28 +30,9 @@ func (m *manager) acceptOperator() func(context.Context, rpc.Peer) rpc.Handler {
 type operatorKey struct{}
 
 // operatorOf returns the credential that gave a command.
-func operatorOf(ctx context.Context) pki.Identity {
-	id, _ := ctx.Value(operatorKey{}).(pki.Identity)
-	return id
-}
-
-// auditingOlder serves the connection of an older command, which does not say what it is.
-// It logs one entry, when that first changes something or asks the way to the store.
-func (m *manager) auditingOlder(serve rpc.Handler) rpc.Handler {
-	var logged atomic.Bool
-	return func(ctx context.Context, op uint16, request, reply []byte) ([]byte, error) {
-		if !logged.Load() && (op == uint16(admin.OpStores) || !admin.Allows(pki.Viewer, op)) {
-			r, err := m.leading()
-			if err == nil {
-				_, err = r.beginCommand(ctx, "(a command of "+release.Previous.String()+")")
-			}
-			if err != nil {
-				return nil, err
-			}
-			logged.Store(true)
-		}
-		return serve(ctx, op, request, reply)
-	}
+func operatorOf(ctx context.Context) rpc.Peer {
+	peer, _ := ctx.Value(operatorKey{}).(rpc.Peer)
+	return peer
 }
 
 func (r *leaderState) beginCommand(ctx context.Context, line string) (uint64, error) {
@@ -69,16 +44,13 @@ func (r *leaderState) beginCommand(ctx context.Context, line string) (uint64, er
 		return 0, err
 	}
 	r.Logger.Info("command", "role", author.Role, "name", author.Name, "line", line)
-	if !r.upgraded() {
-		return 0, nil
-	}
 	return number, r.commit(writes...)
 }
 
 func (r *leaderState) endCommand(ctx context.Context, ended admin.AuditEntry) (none struct{}, _ error) {
 	r.deciding.Lock()
 	defer r.deciding.Unlock()
-	write, err := auditlog.End(r.group.State(), operatorOf(ctx), ended.Number, ended.Result)
+	write, err := auditlog.End(r.group.State(), operatorOf(ctx).Identity, ended.Number, ended.Result)
 	if err != nil {
 		return none, err
 	}

@@ -28,7 +28,7 @@ func (d *dispatcher) resumeRestarts(v *dispatch) {
 // logRestarts does not repeat a write that fails, since orders must go out. Calls then wait only while this manager leads.
 func (d *dispatcher) logRestarts(v *dispatch) {
 	since := v.directory.Restarts()
-	if maps.EqualFunc(since, v.restarting, time.Time.Equal) || !d.upgraded() {
+	if maps.EqualFunc(since, v.restarting, time.Time.Equal) {
 		return
 	}
 	v.restarting = since

@@ -16,13 +16,6 @@ import (
 
 // storeRelease returns the write that logs a build's release.
 func (r *leaderState) storeRelease(origin control.Version, release *control.Release) records.Write {
-	if !r.upgraded() { // A manager of v0.6.0 could not open them.
-		return releaseKeys.Key(origin).Set(release)
-	}
-	return r.sealRelease(origin, release)
-}
-
-func (r *leaderState) sealRelease(origin control.Version, release *control.Release) records.Write {
 	stored := *release
 	if len(stored.Config) > 0 && !admin.IsSealed(stored.Config) {
 		stored.Config = append([]byte(admin.SealedPrefix), r.Authority.Seal(stored.Config)...)
@@ -35,7 +28,7 @@ func (r *leaderState) sealAll() (writes []records.Write) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for origin, release := range r.releases {
-		writes = append(writes, r.sealRelease(origin, release))
+		writes = append(writes, r.storeRelease(origin, release))
 	}
 	return writes
 }
@@ -45,7 +38,7 @@ func (r *leaderState) unseal(releases map[control.Version]*control.Release) erro
 	var again []records.Write
 	for origin, release := range releases {
 		if !open(release, r.Authority) && r.Former != nil && open(release, r.Former) {
-			again = append(again, r.sealRelease(origin, release))
+			again = append(again, r.storeRelease(origin, release))
 		}
 	}
 	if again == nil {

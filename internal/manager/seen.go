@@ -31,9 +31,6 @@ func (r *leaderState) noteMembers() {
 // logSightings logs the names that the log lacks.
 func (r *leaderState) logSightings() error {
 	r.noteMembers()
-	if !r.upgraded() {
-		return nil
-	}
 	var noted []pki.Subject
 	var writes []records.Write
 	for key := range r.sightings.Range {

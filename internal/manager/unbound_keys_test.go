@@ -54,6 +54,7 @@ func TestManagersOfV06SayWhetherGatewaysOfV05MayStillHaveServed(t *testing.T) {
 		writes []records.Write
 		may    bool
 	}{
+		"v0.7.0 has dated its keys":       {[]records.Write{seen, datedByV07Key.Set(true)}, false},
 		"it never ran":                    {[]records.Write{managersLeft}, false},
 		"a manager still ran it":          {nil, true},
 		"a gateway may still have run it": {[]records.Write{managersLeft, seen}, true},

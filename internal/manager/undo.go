@@ -29,9 +29,7 @@ func (r *leaderState) undo(state *rollout.State, bad rollout.Rollout) (*rollout.
 		return next, nil, err
 	}
 	a.release.Version = next.Last
-	if r.upgraded() { // A manager of v0.6.0 would compare it with the bad version.
-		next = next.Watch(next.Last, bad.JudgeFor)
-	}
+	next = next.Watch(next.Last, bad.JudgeFor)
 	return next, &a.release, nil
 }
 

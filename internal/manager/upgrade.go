@@ -19,7 +19,7 @@ import (
 // format instead, so raising that any sooner would cost the group its majority.
 
 // upgradedKey is set by the first command of the raised format.
-const upgradedKey = records.Key[bool]("upgraded to v0.7.0")
+const upgradedKey = records.Key[bool]("upgraded to v0.8.0")
 
 // upgraded reports whether the log may hold parts that are new in this release.
 func (r *leaderState) upgraded() bool { return r.raised.Load() }
@@ -74,12 +74,12 @@ func (r *leaderState) awaitUpgrade() {
 }
 
 // checkMembersCanRun refuses a build of this release while a manager, or a node that is up, runs the previous one.
-// It refuses a build of the previous release that could not read the shard map.
+// It refuses a build of release.Merging that could not read the shard map.
 func (r *leaderState) checkMembersCanRun(program *control.Program) error {
 	switch {
 	case program.Release >= release.Current:
 		return r.requireMembersUpgraded("a program that is built with " + program.Release.String())
-	case r.stores.Map().Listed():
+	case program.Release == release.Merging && r.stores.Map().Listed():
 		return fmt.Errorf("%s cannot use a store in which a shard has been removed or a slot moved; build it with %s", program.Release, release.Current)
 	}
 	return nil
@@ -102,17 +102,14 @@ func (r *leaderState) checkLibrary(origin control.Version) error {
 	return nil
 }
 
-// checkAllReadLists refuses a map that lists its slots while a member or a build of the previous release may need to read it.
+// checkAllReadLists refuses a map that lists its slots while a build of release.Merging may need to read it.
 func (r *leaderState) checkAllReadLists() error {
 	const what = "removing a shard or moving a slot"
-	if err := r.requireMembersUpgraded(what); err != nil {
-		return err
-	}
 	builds := r.state().Builds()
 	for _, build := range builds {
-		if known := r.release(build.Origin); known != nil && known.Program.Release == release.Previous {
-			return fmt.Errorf("%s needs every build that runs, or that a rollback can reach, to be built with %s, and that of version %d is built with %s; "+
-				"rollbacks reach the last %d deploys, and each `placewell deploy --again` counts", what, release.Current, build.Origin, release.Previous, rollout.MaxBuilds)
+		if known := r.release(build.Origin); known != nil && known.Program.Release == release.Merging {
+			return fmt.Errorf("%s needs every build that runs, or that a rollback can reach, to be built with %s or later, and that of version %d is built with %s; "+
+				"rollbacks reach the last %d deploys, and each `placewell deploy --again` counts", what, release.Previous, build.Origin, release.Merging, rollout.MaxBuilds)
 		}
 	}
 	return nil

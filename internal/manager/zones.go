@@ -145,9 +145,6 @@ func (r *leaderState) checkNewShard(ctx context.Context, servers []string) error
 
 // formShards answers admin.OpFormShards. It starts to add at most one shard.
 func (r *leaderState) formShards(ctx context.Context, want int) (admin.Forming, error) {
-	if err := r.requireUpgraded("forming shards from spares"); err != nil {
-		return admin.Forming{}, err
-	}
 	if want < 1 || want > kv.MaxShards {
 		return admin.Forming{}, fmt.Errorf("a store has 1 to %d shards, not %d", kv.MaxShards, want)
 	}

@@ -97,8 +97,8 @@ func areSmall(envelopes []consensus.Envelope) bool {
 func (g *Group) runLink(l *link) {
 	if err := g.pump(l); err != nil {
 		g.config.Logger.Debug("lost a member", "member", l.address, "error", err)
-		if errors.Is(err, release.ErrRetired) {
-			g.locked(func() { g.noteRetired(l.address) })
+		if retired, is := errors.AsType[release.MemberError](err); is {
+			g.locked(func() { g.noteRetired(l.address, retired.Runs) })
 		}
 		_ = g.with(func(c *consensus.Core) { c.Unreachable(l.address) })
 		sleep.For(g.ctx, redialAfter)

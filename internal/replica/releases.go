@@ -9,11 +9,11 @@ import (
 )
 
 // noteRetired records that the member at address was refused for its release. The caller holds mu.
-func (g *Group) noteRetired(address string) {
-	if n, heard := g.releases[address]; !heard || n != release.Retired {
-		g.config.Logger.Error("refusing a member", "cause", release.RefuseMember(address))
+func (g *Group) noteRetired(address string, runs release.Number) {
+	if n, heard := g.releases[address]; !heard || n != runs {
+		g.config.Logger.Error("refusing a member", "cause", release.MemberError{Name: address, Runs: runs})
 	}
-	g.releases[address] = release.Retired
+	g.releases[address] = runs
 }
 
 // status is the core's, with the members' releases. The caller holds mu.
@@ -26,8 +26,8 @@ func (g *Group) status() Status {
 			continue
 		}
 		s.Members[i].Release = &n
-		if n == release.Retired && s.Waiting != "" {
-			s.Waiting = release.RefuseMember(m.Address).Error()
+		if n < release.Previous && s.Waiting != "" {
+			s.Waiting = release.MemberError{Name: m.Address, Runs: n}.Error()
 		}
 	}
 	if s.Bootstrapped && s.Members == nil && len(g.config.Members) > 0 {

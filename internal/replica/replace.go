@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/placewell/placewell/internal/base/outcome"
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/replica/consensus"
 	"github.com/placewell/placewell/internal/replica/statedb"
 	"github.com/placewell/placewell/internal/transport/rpc"
@@ -51,7 +50,7 @@ func (o Operator) tryReplace(ctx context.Context, from, to string) error {
 	// A member that answers keeps its seat until its successor has the files, so that the group is not one short meanwhile.
 	// It need not be healthy, which no member is for a moment after an election.
 	// A leader is first refused, which makes it hand over: the files must come from the replica that will lead.
-	if old >= 0 && leader.Members[old].Heard && from != leader.Address && min(leader.Release, fresh.Release) > release.Previous {
+	if old >= 0 && leader.Members[old].Heard && from != leader.Address {
 		if err := o.copyAhead(ctx, to, leader); err != nil {
 			return err
 		}

@@ -51,6 +51,3 @@ func (s *server) reportStop(stopped bool) {
 		s.log.Info("the shard is no longer stopped")
 	}
 }
-
-// checkLoss serves kv.OpCheckLoss.
-func checkLoss(context.Context, struct{}) (untold bool, _ error) { return false, nil }

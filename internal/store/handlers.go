@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/outcome"
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/shard"
 	"github.com/placewell/placewell/internal/transport/pki"
@@ -26,12 +25,11 @@ func (s *server) register(server *rpc.Server) {
 		mux.Handle(kv.OpTend, s.tend)
 		kv.OpAwait.Handle(mux, s.await)
 		kv.OpDescribe.Handle(mux, s.describe)
-		kv.OpCheckLoss.Handle(mux, checkLoss)
 		kv.OpSubscribe.Handle(mux, s.relay.subscribe)
 		kv.Forwarded(kv.OpAwait).Handle(mux, s.forwarder.await)
-		s.forwarder.offer(mux, kv.OpGet, kv.OpSwap, kv.OpList, kv.OpTend, uint16(kv.OpCheckLoss))
+		s.forwarder.offer(mux, kv.OpGet, kv.OpSwap, kv.OpList, kv.OpTend)
 	}
-	s.forwarder.offer(all, uint16(kv.OpSpaces), uint16(kv.OpConfigure), uint16(kv.OpLoad), uint16(kv.OpReseal), uint16(kv.OpHold), uint16(kv.OpClaim))
+	s.forwarder.offer(all, uint16(kv.OpSpaces), uint16(kv.OpConfigure), uint16(kv.OpReseal), uint16(kv.OpHold), uint16(kv.OpClaim))
 	s.forwarder.offer(all, uint16(kv.OpBegin), uint16(kv.OpStop), uint16(kv.OpRestore), uint16(kv.OpTransfer))
 	kv.OpHeat.Handle(all, s.heat)
 	kv.OpTransfer.Handle(all, s.take)
@@ -41,7 +39,6 @@ func (s *server) register(server *rpc.Server) {
 	kv.OpWallClock.Handle(all, func(context.Context, struct{}) (kv.Instant, error) { return kv.InstantOf(time.Now()), nil })
 	kv.OpSnapshot.Handle(all, s.snapshot)
 	kv.OpConfigure.Handle(all, s.configure)
-	kv.OpLoad.Handle(all, s.refuseOlderMove)
 	kv.OpFound.Handle(all, s.found)
 	s.registerUpkeep(all)
 	roles := pki.Operators(pki.Process, pki.Node, pki.Store, pki.Manager)
@@ -165,12 +162,4 @@ func (s *server) configure(ctx context.Context, want kv.Settings) (has kv.Settin
 	var rejected error
 	err = s.change(ctx, func(b *shard.Batch) { rejected, has = b.Configure(want), b.Settings() })
 	return has, cmp.Or(err, rejected)
-}
-
-// refuseOlderMove first checks the shard that the call names, as every operation does.
-func (s *server) refuseOlderMove(ctx context.Context, _ struct{}) (kv.Status, error) {
-	if err := s.view(ctx, nil, func(*shard.View) {}); err != nil {
-		return 0, err
-	}
-	return 0, fmt.Errorf("slots move only between servers of %s, so the move waits for the upgrade", release.Current)
 }

@@ -102,7 +102,7 @@ func (h *history) note(commit kv.Mark) error {
 func (h *history) fileText() []byte {
 	last := h.latest()
 	text := fmt.Appendf(nil, "%d %024dns", last.Clock, last.Time)
-	if last.Shard != kv.Unnamed { // Until then, a server of release.Previous may have to read the file again.
+	if last.Shard != kv.Unnamed { // Until then, a server of v0.6.0 may have to read the file again.
 		text = fmt.Appendf(text, " %d %d", last.Generation, last.Shard)
 	}
 	return text

@@ -94,7 +94,7 @@ func TestAServerDoesNoWorkThatNamesAnotherShard(t *testing.T) {
 	servers := c.addShard(3, "")
 	aboutTheServer := []uint16{
 		uint16(kv.OpAwait), uint16(kv.OpDescribe), uint16(kv.OpFound), uint16(kv.OpSubscribe), uint16(kv.OpInspect),
-		uint16(kv.OpUsage), uint16(kv.OpHandOver), uint16(kv.OpCheckLoss), uint16(kv.OpHeat), uint16(kv.OpAvoid),
+		uint16(kv.OpUsage), uint16(kv.OpHandOver), uint16(kv.OpHeat), uint16(kv.OpAvoid),
 	}
 	write := kv.Request{Ticket: kv.Ticket{Client: 1}, Write: kv.Write{Key: kv.Key{Space: "s"}, Always: true, Value: []byte("stray")}}
 	listing := kv.Listing{From: write.Key}
@@ -160,16 +160,6 @@ func TestAServerChecksTheWorkOfAClientThatNamesNoShard(t *testing.T) {
 	pool := kv.NewPool(c.dialer(pki.Store, clientHost))
 	defer pool.Close()
 	conn := must.Have(pool.Get(t.Context(), second.config.Address))(t)
-	type olderLoad struct{ Page []byte }
-	pageOf := func(name string) olderLoad {
-		page := kv.Page{Next: kv.Listing{From: kv.Key{Space: "s"}}, Entries: []kv.Entry{{Name: name, Record: kv.Record{Revision: 1}}}}
-		return olderLoad{Page: page.Append(nil)}
-	}
-	for _, load := range []olderLoad{{}, pageOf(movingName(2)), pageOf(movingName(3))} {
-		if _, err := rpc.Op[olderLoad, kv.Status](kv.OpLoad).Call(t.Context(), conn, load); err == nil || !strings.Contains(err.Error(), "waits for the upgrade") {
-			t.Errorf("a step of its move gave %v", err)
-		}
-	}
 	read := kv.Request{Epoch: c.shards.Epoch, Write: kv.Write{Key: kv.Key{Space: "s", Name: movingName(2)}}}
 	must.Have(conn.Call(t.Context(), kv.OpGet, read.Append(nil), nil))(t)
 	read.Epoch += 1 << 32

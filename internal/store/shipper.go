@@ -81,7 +81,7 @@ func (s *shipper) run(ctx context.Context) {
 	var in kv.Inspection
 	err := s.viewAnyShard(ctx, nil, func(v *shard.View) { in = v.Inspect() })
 	s.progress = in.Backup
-	if err != nil || in.Held || in.Backup.Ended || in.Settings.Format < kv.RowFormat || s.wallClock.read() == 0 {
+	if err != nil || in.Held || in.Backup.Ended || in.Settings.Format < kv.DatedFormat || s.wallClock.read() == 0 {
 		return
 	}
 	if s.archive, err = archive.Open(s.plan.Target); err != nil {

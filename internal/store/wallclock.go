@@ -32,7 +32,7 @@ func monotonicMicros() int64 { return time.Duration(clock.Now()).Microseconds() 
 
 // now returns the time, or 0 if it is not known yet. It has the servers asked again when that is due.
 func (w *wallClock) now(ctx context.Context, peers *kv.Client, settings kv.Settings) kv.Instant {
-	if settings.Format >= kv.RowFormat && settings.Map != nil && !w.asking.Swap(true) {
+	if settings.Format >= kv.DatedFormat && settings.Map != nil && !w.asking.Swap(true) {
 		go func() {
 			defer w.asking.Store(false)
 			pause := askClocksWithin

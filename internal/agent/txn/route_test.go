@@ -132,7 +132,7 @@ func TestTheGoClientIsToldAbortedAfterALostReply(t *testing.T) {
 	})
 }
 
-func TestAGatewayThatDoesNotKnowOfAtomicRoutesIsRefusedByName(t *testing.T) {
+func TestAGatewayThatDoesNotKnowOfAtomicRoutesIsRefused(t *testing.T) {
 	t.Parallel()
 	program := must.Have(decl.Compile(modules))(t)
 	program.Description.Routes[0].Atomic, program.Description.TellCauses = false, true
@@ -142,7 +142,7 @@ func TestAGatewayThatDoesNotKnowOfAtomicRoutesIsRefusedByName(t *testing.T) {
 	w := httptest.NewRecorder()
 	path := pathOf(func(http.ResponseWriter, *http.Request) { t.Error("the handler ran") })
 	box.Gateway.ServeHTTP(w, httptest.NewRequest(http.MethodPost, path, nil))
-	if w.Code != http.StatusServiceUnavailable || !strings.Contains(w.Body.String(), "runs Placewell v0.6.0") {
+	if w.Code != http.StatusServiceUnavailable || !strings.Contains(w.Body.String(), "has not begun a transaction") {
 		t.Errorf("the client was told %d %s", w.Code, w.Body)
 	}
 }

@@ -14,17 +14,35 @@ type Number int
 const (
 	// Retired stands for v0.5.0 and all before it, which give no number. They are refused.
 	Retired Number = iota
+	// Merging is v0.6.0. Its servers and commands are refused. Programs that were built with
+	// it still run, since only they can merge a stored record that has several forms.
+	Merging
 	Previous
 	Current
 )
 
 func (n Number) String() string { return fmt.Sprintf("v0.%d.0", n+5) }
 
-// ErrRetired is the reason for refusing a member or a build of Retired.
-var ErrRetired = fmt.Errorf("release %s (24081e0) or older, which %s does not work with", Retired, Current)
+// ErrRetired is the reason for refusing a member or a build for its release.
+var ErrRetired = fmt.Errorf("which %s does not work with", Current)
 
-// RefuseMember returns the error for a member that runs Retired.
-func RefuseMember(name string) error {
-	return fmt.Errorf("%s runs Placewell %w; upgrade every member to %s (9901795) first, or stop them all and start them on %s",
-		name, ErrRetired, Previous, Current)
+// Refusal names a release before Previous, and wraps ErrRetired.
+func (n Number) Refusal() error {
+	if n == Retired {
+		return fmt.Errorf("release %s (24081e0) or older, %w", n, ErrRetired)
+	}
+	return fmt.Errorf("release %s (9901795), %w", n, ErrRetired)
 }
+
+// MemberError refuses a server or a command that runs a release before Previous.
+type MemberError struct {
+	Name string
+	Runs Number
+}
+
+func (e MemberError) Error() string {
+	return fmt.Sprintf("%s runs Placewell %v; upgrade every member to %s (31b38d3b) first, or stop them all and start them on %s",
+		e.Name, e.Runs.Refusal(), Previous, Current)
+}
+
+func (MemberError) Unwrap() error { return ErrRetired }

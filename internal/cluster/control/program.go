@@ -89,7 +89,7 @@ func (p *Program) CheckLibrary() error {
 	if p.Release != release.Retired {
 		return nil
 	}
-	return fmt.Errorf("it was built with the library of Placewell %w; build it again with %s", release.ErrRetired, release.Current)
+	return fmt.Errorf("it was built with the library of Placewell %w; build it again with %s", p.Release.Refusal(), release.Current)
 }
 
 // Reopens reports whether a standby closes some module, which a rollback must open again.

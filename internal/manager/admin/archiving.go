@@ -49,7 +49,7 @@ func (h *BackupHealth) String() string {
 
 // PlanBackup replaces the plan of the continuous backup. The zero plan stops it.
 func (c *Client) PlanBackup(ctx context.Context, plan kv.BackupPlan) error {
-	return sendUpgraded(ctx, c, "a continuous backup", OpPlanBackup, plan)
+	return send(ctx, c, OpPlanBackup, plan)
 }
 
 // PermitCopy is a restore.Permit.
@@ -64,7 +64,7 @@ func (c *Client) NoteTable(ctx context.Context, table CopiedTable) error {
 
 // AnnounceRestore keeps the managers from taking the shards that a restore stops and empties for lost ones.
 func (c *Client) AnnounceRestore(ctx context.Context) error {
-	return sendUpgraded(ctx, c, "a restore from a continuous backup", OpAnnounceRestore, struct{}{})
+	return send(ctx, c, OpAnnounceRestore, struct{}{})
 }
 
 // BeginRestored begins the generation of a store that is being restored from a backup with the given seal.

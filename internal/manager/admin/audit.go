@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -43,13 +42,7 @@ type AuditEntry struct {
 
 // BeginCommand puts a command line in the audit log, and returns the number for EndCommand.
 func (c *Client) BeginCommand(ctx context.Context, line string) (number uint64, err error) {
-	err = c.withLeader(ctx, func(conn *rpc.Conn, _ string) (err error) {
-		if conn.Release() > release.Previous {
-			number, err = OpBeginCommand.Call(ctx, conn, line)
-		}
-		return err
-	})
-	return number, err
+	return call(ctx, c, OpBeginCommand, line)
 }
 
 // EndCommand says how a command ended.

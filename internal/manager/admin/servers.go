@@ -2,12 +2,10 @@ package admin
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
@@ -82,9 +80,6 @@ type Addresses struct{ Members, Spares []string }
 func (c *Client) FormShards(ctx context.Context, shards int, progress func(waiting string)) error {
 	for last := ""; ; {
 		forming, err := call(ctx, c, OpFormShards, shards)
-		if OpFormShards.LackedBy(err) {
-			return fmt.Errorf("forming shards from spares needs every manager to run %s", release.Current)
-		}
 		if err != nil || forming.Waiting == "" {
 			return err
 		}

@@ -2,9 +2,7 @@ package admin
 
 import (
 	"context"
-	"fmt"
 
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/rpc"
@@ -29,8 +27,6 @@ func (c *Client) Rearrange(ctx context.Context, change Rearrangement) error {
 		}
 		stores, err = call(ctx, c, OpRearrange, change) // It fails if a shard is lost meanwhile.
 		switch {
-		case OpRearrange.LackedBy(err):
-			return fmt.Errorf("this command needs every manager to run %s", release.Current)
 		case err != nil || !stores.Moving:
 			return err
 		case !sleep.For(ctx, askEvery):

@@ -42,8 +42,6 @@ type Machine struct {
 	Overloaded bool
 	// Drained says that it may run no modules, so its cores are no room for another zone's work.
 	Drained bool
-	// Older says that it runs v0.6.0, which counts no Loss.
-	Older bool
 }
 
 // Plan says what to withhold. The zero value withholds nothing.
@@ -95,9 +93,6 @@ func (c *Controller) Step(now clock.Time, machines []Machine, drained []string) 
 		}
 	}
 	c.lossy = c.findLossy()
-	if slices.ContainsFunc(machines, func(m Machine) bool { return m.Older }) {
-		c.lossy = "" // The zone that is upgraded first would stand out.
-	}
 	if _, after := c.cpuWithout(c.lossy); c.lossy != "" && (c.lossy == c.resting || after < roomyCPU && now >= c.retryAt) {
 		c.rest(now, c.lossy)
 	}

@@ -144,11 +144,3 @@ func TestDrainedMachinesAreNoRoomForALossyZonesWork(t *testing.T) {
 	w.zones["a"].Loss[1] = 0.02
 	w.after(1, "a", 0)
 }
-
-// The whole network loses packets here, but only the zone that was upgraded first says so.
-func TestAnUpgradedZoneDoesNotStandOutAgainstOlderOnes(t *testing.T) {
-	w := newWorld(t, 0.3, "a", "b", "c")
-	w.zones["b"].Older, w.zones["c"].Older = true, true
-	w.zones["a"].Loss[1] = 0.005
-	w.after(1, "a", 0)
-}

@@ -3,7 +3,6 @@ package fleet
 import (
 	"slices"
 
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
 )
 
@@ -27,7 +26,7 @@ func (l *Link) Witnesses() (chosen []control.Contact) {
 			for step := range nodes {
 				n := nodes[(own+part*len(nodes)/witnesses+step)%len(nodes)]
 				contact := control.Contact{Name: n.Machine.Name, Address: n.Machine.Address, Incarnation: n.Machine.Incarnation, Unreachable: unreachable}
-				able := n.Up && !n.Leaving && n.Machine.Release >= release.Current && n != l.node
+				able := n.Up && !n.Leaving && n != l.node
 				if able && (n.Unreachable != "") == unreachable && !slices.Contains(chosen, contact) {
 					chosen = append(chosen, contact)
 					break

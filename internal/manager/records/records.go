@@ -25,10 +25,10 @@ type Format byte
 const (
 	// Original is what v0.5.0 and earlier releases wrote.
 	Original Format = 1
-	// Previous is the latest format that v0.6.0 reads.
-	Previous Format = 2
+	// Previous is the latest format that v0.7.0 reads.
+	Previous Format = 3
 	// Current must be raised by each release that adds a key or a field.
-	Current Format = 3
+	Current Format = 4
 )
 
 // ErrFormat marks a command or value that this build cannot read.

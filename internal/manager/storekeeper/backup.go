@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/records"
@@ -40,8 +39,6 @@ func (k *Keeper) PlanBackup(ctx context.Context, plan kv.BackupPlan) (none struc
 	switch {
 	case plan == kv.BackupPlan{}:
 		return none, k.leader.Commit(backupKey.Delete())
-	case !k.leader.Upgraded():
-		return none, fmt.Errorf("a continuous backup needs every manager to run %s", release.Current)
 	case shards == nil:
 		return none, errors.New("the cluster has no store")
 	}

@@ -55,7 +55,7 @@ func (k *Keeper) Add(ctx context.Context, servers []string) (*kv.Map, error) {
 		return nil, fmt.Errorf("the new shard's servers: %s", err.Error())
 	}
 	if topology.Map != nil {
-		if err := cmp.Or(k.leader.RequireUpgraded("moving slots"), k.client.RequireRelease(ctx, next)); err != nil {
+		if err := k.client.RequireRelease(ctx, next); err != nil {
 			return nil, err
 		}
 	}

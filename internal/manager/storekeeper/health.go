@@ -17,10 +17,10 @@ const restoringKey = records.Key[*uint64]("restoring")
 
 const restoringFault = "a restore from a continuous backup has not ended; if `placewell restore store` has stopped, run it again with --replace"
 
-// AnnounceRestore serves admin.OpAnnounceRestore. A manager that is not upgraded must not hold up a restore, so it then notes nothing.
+// AnnounceRestore serves admin.OpAnnounceRestore.
 func (k *Keeper) AnnounceRestore(_ context.Context, none struct{}) (struct{}, error) {
 	shards := k.shards.Load()
-	if shards == nil || !k.leader.Upgraded() {
+	if shards == nil {
 		return none, nil
 	}
 	k.Editing.Lock()

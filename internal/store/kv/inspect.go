@@ -52,7 +52,7 @@ type Inspection struct {
 	// Lacking means that it does not own every slot that its map gives it.
 	Lacking bool
 	// Stopped means that it has gone back in time, and serves nothing until a new Generation begins.
-	// It has the name under which a server of release.Previous says that it has lost writes.
+	// It has the name under which a server of v0.6.0 says that it has lost writes.
 	Stopped bool `cbor:"Unconfirmed,omitempty"`
 	// Mark is where its rows stand, if they are in a database.
 	Mark Mark `cbor:",omitzero"`

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/field"
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -40,9 +39,9 @@ func (c *InstantClock) Witness(seen Instant) {
 	}
 }
 
-// instantFor returns the Instant of a request on p. It is 0 if a server of release.Previous might get the request.
+// instantFor returns the Instant of a request on p. It is 0 for a follower of a shard that has no instants yet.
 func (c *Client) instantFor(p *path) Instant {
-	if p.description.Instant == 0 && (p.via != 0 || p.conn.Release() < release.Current) {
+	if p.description.Instant == 0 && p.via != 0 {
 		return 0
 	}
 	return max(c.Instant(), 1)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/outcome"
-	"github.com/placewell/placewell/internal/base/release"
 )
 
 // ErrBlocked refuses an operation that has waited for a lock for as long as a shard lets it.
@@ -115,8 +114,6 @@ func (o *operation) try() (_ Answer, decided bool, _ error) {
 		return Answer{}, false, o.giveUp(err)
 	case o.Try > 0 && l.history.breaks.Load() != o.breaks:
 		return Answer{}, false, o.giveUp(errReplaced)
-	case o.Try == 0 && o.Step != nil && p.conn.Release() < release.Current: // That server could not parse it.
-		return Answer{}, false, ErrOldFormat
 	}
 	answer, err := o.send(p)
 	l.noteOutcome(o.ctx, p, err)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -49,7 +48,7 @@ func (p *path) Call(ctx context.Context, op uint16, request, reply []byte) ([]by
 
 // takesPosts reports whether the path leads straight to a leader that has OpPost.
 func (p *path) takesPosts() bool {
-	return p.via == 0 && p.description.Receipts && p.conn.Release() >= release.Current
+	return p.via == 0 && p.description.Receipts
 }
 
 // Forwarded returns op as a follower forwards it.

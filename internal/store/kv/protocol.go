@@ -33,10 +33,6 @@ var (
 	OpFound = rpc.Op[Founding, struct{}](13)
 	// OpConfigure changes a shard's settings and returns them.
 	OpConfigure = rpc.Op[Settings, Settings](14)
-	// OpLoad is how a server of release.Previous moves records. It is always refused.
-	OpLoad = rpc.Op[struct{}, Status](15)
-	// OpCheckLoss is what a gateway of release.Previous asks before a replay. The answer is always no.
-	OpCheckLoss = rpc.Op[struct{}, bool](44)
 )
 
 // Description is what a server says of itself.
@@ -48,7 +44,7 @@ type Description struct {
 	// Group, in the reply to OpAwait, identifies an embedded shard. Like Database,
 	// it is new whenever the servers start empty.
 	Group uint64
-	// Holder, in the reply to OpAwait, says whose rows it serves. A server of release.Previous gives none.
+	// Holder, in the reply to OpAwait, says whose rows it serves.
 	Holder *Holder `cbor:",omitempty"`
 	// Used means that it is, or was, a shard of some cluster.
 	Used bool
@@ -72,7 +68,10 @@ type Spaces struct {
 }
 
 // RowFormat is the latest format of a shard's rows. Servers of earlier releases refuse it.
-const RowFormat = 3
+const RowFormat = 4
+
+// DatedFormat is the first in which writes have instants.
+const DatedFormat = 3
 
 // Settings are the parts of a shard's state that the manager sets. They only
 // rise, so that a late or repeated request is harmless.
@@ -122,7 +121,7 @@ type Request struct {
 	// Step, if set, says what to do with the Write.
 	Step *Step
 	// A request that meets a lock is Blocked at once, unless it Waits for a while first. One
-	// with no Instant waits and is then refused, since a client of release.Previous knows no such status.
+	// with no Instant waits and is then refused, since a client of v0.6.0 knows no such status.
 	Waits bool
 }
 
@@ -180,7 +179,7 @@ func (r *Request) Append(buf []byte) []byte {
 		buf = field.AppendUints(buf, r.Holder, r.Issued)
 	}
 	buf = r.Instant.appendIfSet(buf)
-	if r.Instant != 0 && r.Work > 0 { // No server of release.Previous is sent an instant.
+	if r.Instant != 0 && r.Work > 0 {
 		buf = field.AppendUints(buf, uint64(r.Work))
 	}
 	return buf

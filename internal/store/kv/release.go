@@ -24,8 +24,8 @@ func (c *Client) Releases(ctx context.Context, servers []string) map[string]rele
 	return fanout.Answers(servers, func(address string) (release.Number, error) { return c.Release(ctx, address) })
 }
 
-// RequireRelease fails if a server of m runs an earlier release, which knows of no generations. One that
-// is silent is passed over, since it will refuse the rows of a generation when it returns.
+// RequireRelease fails if a server of m runs an earlier release, which cannot read rows of RowFormat. One that
+// is silent is passed over, since it will refuse those rows when it returns.
 func (c *Client) RequireRelease(ctx context.Context, m *Map) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, inspectFor/2)
 	defer cancel()

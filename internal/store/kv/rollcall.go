@@ -16,7 +16,7 @@ var OpLastCommit = rpc.Op[struct{}, Mark](46)
 
 // A Mark is a point in a shard's history: a generation, one start of its database, and the shard's time in a batch.
 type Mark struct {
-	// Shard is Unnamed while the rows have a format that a server of release.Previous may write.
+	// Shard is Unnamed while the rows have a format that a server of v0.6.0 may write.
 	Shard      ShardID `cbor:",omitempty"`
 	Generation uint64  `cbor:",omitempty"`
 	// Clock is 0 if the server knows of no commit.

@@ -33,7 +33,7 @@ var (
 	ErrAborted = outcome.Refused("the transaction took over %v, deadlocked or was interrupted by a recovery, and wrote nothing", MaxTxnTime)
 	// ErrLongWait ends a step that has waited for MaxLockWait.
 	ErrLongWait = outcome.Refused("other transactions have kept the key locked for %v", MaxLockWait)
-	// ErrOldFormat refuses transactions and counters at a shard whose rows are not yet in RowFormat.
+	// ErrOldFormat refuses transactions and counters at a shard whose rows are not yet in DatedFormat.
 	ErrOldFormat = outcome.Refused("transactions, counters and tasks need every manager and store server to run v0.7.0; see `placewell status`")
 )
 

@@ -64,7 +64,7 @@ type sender struct {
 func newSender(s *socket) *sender {
 	out := &sender{socket: s}
 	out.roundTrip = s.roundTrip
-	if s.lane != nil && s.release >= release.Current {
+	if s.lane != nil && s.release > release.Merging {
 		out.shares = s.lane.peer
 	}
 	out.flushed.L = &out.mu

@@ -32,8 +32,8 @@ func (s *Server) welcome(ctx context.Context, sock *socket) (Peer, *frameReader,
 	var bound binding
 	if h.kind != kindHello || decoding.Unmarshal(payload, &asked) != nil {
 		err = errors.New("the first frame is not a greeting")
-	} else if asked.Release == release.Retired {
-		err = release.RefuseMember(cmp.Or(peer.Name, "the caller"))
+	} else if asked.Release < sock.oldest(peer.Role) {
+		err = release.MemberError{Name: cmp.Or(peer.Name, "the caller"), Runs: asked.Release}
 	} else {
 		bound, err = s.admit(ctx, peer, asked)
 	}
@@ -116,4 +116,12 @@ func GroupOf(ctx context.Context) uint64 {
 		return k.session.group
 	}
 	return 0
+}
+
+// oldest returns the earliest release that a peer with the given role may run.
+func (s *socket) oldest(peer pki.Role) release.Number {
+	if s.local() || peer == pki.Process {
+		return release.Merging
+	}
+	return release.Previous
 }
