@@ -193,7 +193,7 @@ func managerCommand() *cobra.Command {
 			return errors.New("--lease must be from 1s to 10m")
 		}
 		if len(*managers) > 0 {
-			m.File.Managers = *managers
+			m.File.Managers, m.Path = *managers, "" // The file may list the managers of another cluster.
 		}
 		if err := m.checkSeat(*managers, "--managers"); err != nil {
 			return err
@@ -208,6 +208,9 @@ func managerCommand() *cobra.Command {
 		}
 		credential, err := enrol.SelfSigned(cmd.Context(), authority, m.Name)
 		if err != nil {
+			return err
+		}
+		if err := m.OpenHome(credential); err != nil {
 			return err
 		}
 		dialer := &rpc.Dialer{Credential: credential, From: m.From}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"github.com/placewell/placewell/internal/cluster/enrol"
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/store/kv"
 )
@@ -28,12 +30,19 @@ func managersFiles(c *admin.Client, credential string) []string {
 	return paths
 }
 
+// remembered is what the command keeps of its cluster from one run to the next.
+type remembered struct {
+	admin.Addresses
+	Tie enrol.Tie
+}
+
 // recallManagers gives the client what rememberManagers saved. A file that is absent or damaged leaves it the credential's list.
 func recallManagers(c *admin.Client, credential string) {
 	for _, path := range managersFiles(c, credential) {
-		var saved admin.Addresses
+		var saved remembered
 		if text, err := os.ReadFile(path); err == nil && json.Unmarshal(text, &saved) == nil {
-			c.Remembered = saved
+			c.Remembered, c.Home().Path = saved.Addresses, path
+			c.Home().SetTie(saved.Tie)
 		}
 	}
 }
@@ -44,17 +53,23 @@ func rememberManagers(ctx context.Context, c *admin.Client, credential string) e
 	if known.Members == nil {
 		known.Members = c.Managers
 	}
-	if present.Members == nil || kv.SameServers(present.Members, known.Members) && slices.Equal(present.Spares, known.Spares) {
+	if present.Members == nil {
 		return nil
 	}
-	text, err := json.Marshal(present)
+	text, err := json.Marshal(remembered{present, c.Home().Tie()})
 	if err != nil {
 		return err
 	}
 	for _, path := range managersFiles(c, credential) {
+		if saved, _ := os.ReadFile(path); bytes.Equal(saved, text) { // It is absent before the first command.
+			return nil
+		}
 		if err = errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), renameio.WriteFile(path, text, 0o600)); err == nil {
 			break
 		}
+	}
+	if kv.SameServers(present.Members, known.Members) && slices.Equal(present.Spares, known.Spares) {
+		return nil // The next command needs no file to find these managers.
 	}
 	return err
 }

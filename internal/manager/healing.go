@@ -149,7 +149,7 @@ func (h *healer) remember(view heal.View) {
 		if s.Up && !seated && !s.Reserved && s.Holds == 0 {
 			s.Former = 0
 		}
-		h.known[address] = knownServer{s.Manager, s.Zone, s.Former}
+		h.known[address] = knownServer{Manager: s.Manager, Zone: s.Zone, Former: s.Former}
 		if time.Since(h.lastUp[address]) > forgetAfter {
 			delete(h.known, address)
 			delete(h.lastUp, address)
@@ -162,7 +162,7 @@ func (h *healer) remember(view heal.View) {
 
 // order returns what every server is told.
 func (h *healer) order(view heal.View) presence.Order {
-	return presence.Order{Leader: h.Address, Managers: slices.Concat(view.Groups[0].Addresses(), view.Spares(true))}
+	return presence.Order{Leader: h.Address, Cluster: h.Cluster(), Managers: slices.Concat(view.Groups[0].Addresses(), view.Spares(true))}
 }
 
 // answerHello tells a server that starts with a state whether it has been replaced.

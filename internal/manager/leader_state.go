@@ -46,9 +46,11 @@ type leaderState struct {
 	began time.Time
 	// logID identifies the managers' group.
 	logID uint64
-	ctx   context.Context
-	end   context.CancelCauseFunc
-	jobs  sync.WaitGroup
+	// lineage is the value of lineageKey.
+	lineage uint64
+	ctx     context.Context
+	end     context.CancelCauseFunc
+	jobs    sync.WaitGroup
 	// changed rings whenever anything that a job reads has changed.
 	changed sleep.Bell
 
@@ -111,15 +113,17 @@ func (r *leaderState) load() error {
 	alone, errAlone := aloneKey.Get(log)
 	r.alone.Store(alone)
 	servers, errServers := serversKey.Get(log)
-	if err := errors.Join(errServers, errRaised, errAlone, err1, err2, err3, err4, err5, err6, err7, err8, r.enforceLogged()); err != nil {
+	lineage, errLineage := lineageKey.Get(log)
+	r.lineage = cmp.Or(lineage, firstLineage)
+	if err := errors.Join(errLineage, errServers, errRaised, errAlone, err1, err2, err3, err4, err5, err6, err7, err8, r.enforceLogged()); err != nil {
 		return err
 	}
 	if state == nil {
 		// Later leaders must wait out leases of the same length.
-		state = &rollout.State{Lease: r.Lease}
-		if err := r.commit(rolloutsKey.Set(state)); err != nil {
+		if err := r.commit(rolloutsKey.Set(&rollout.State{Lease: r.Lease}), newLineage()); err != nil {
 			return err
 		}
+		return r.load()
 	}
 	if restore != nil {
 		if err := r.commit(unlistedKey.Set(true)); err != nil {

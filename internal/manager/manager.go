@@ -152,6 +152,7 @@ func Run(ctx context.Context, config Config) error {
 		status, _ := m.group.Status()
 		return status
 	})
+	m.Credential.SetMembership(m)
 
 	jobs, ctx := errgroup.WithContext(ctx)
 	served := make(chan error, 1)
@@ -241,11 +242,11 @@ func (m *manager) whoLeads(ctx context.Context, known finder.Leadership) (finder
 		status, _ := m.group.Status()
 		_, err := m.leading()
 		said := finder.Leadership{Leading: err == nil, Leader: status.Leader, Waiting: status.Waiting, Address: m.Address}
-		known.Address = m.Address // A caller of v0.6.0 does not send it back.
 		if !status.Bootstrapped {
 			said.Leader = m.Presence.Leader() // A spare shows the way to whoever knows only former managers.
 		}
-		if said != known || said.Leading || !sleep.AtMost(ctx, time.Hour, changed) {
+		if said.Differs(known) || said.Leading || !sleep.AtMost(ctx, time.Hour, changed) {
+			said.Cluster = m.Cluster()
 			return said, nil
 		}
 	}

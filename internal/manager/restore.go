@@ -58,6 +58,8 @@ func (r *leaderState) finishRestore(state *rollout.State, shards *kv.Map, restor
 			return err
 		}
 		writes = append(writes, disowning...)
+		// The backup's cluster may still be running, and its spares and machines are not this one's.
+		writes = append(writes, serversKey.Delete(), newLineage())
 	}
 	return r.commit(writes...)
 }

@@ -18,19 +18,12 @@ import (
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
-// serversKey lets a new leader know the zone of a dead member, and reach a spare that knows only former managers.
-const serversKey = records.Key[map[string]knownServer]("servers")
+const serversKey = records.Servers
 
 // helloLasts is how long a hello keeps a server on the list of those to poll.
 const helloLasts = 5 * presence.Every
 
-// knownServer is what the log keeps of a manager or a store server.
-type knownServer struct {
-	Manager bool
-	Zone    string
-	// Former is heal.Server.Former.
-	Former uint64
-}
+type knownServer = records.Server
 
 // directory is how any manager, leading or not, finds and asks the managers and store servers.
 type directory struct {

@@ -33,11 +33,11 @@ const (
 
 var errLapsed = errors.New("the lease has lapsed, so the node asks for its orders afresh")
 
-var toManager = rpc.Target{Role: pki.Manager, Service: control.FleetService, Patience: rpc.Patience{Suspect: time.Second}}
+var toManager = rpc.Target{Role: pki.Manager, Service: control.FleetService, AnyCluster: true, Patience: rpc.Patience{Suspect: time.Second}}
 
 // followManager stays connected to whichever manager leads, until ctx ends.
 func (n *node) followManager(ctx context.Context) {
-	managers := finder.Finder{Dialer: n.dialer, Target: toManager, Managers: n.config.Member.Managers}
+	managers := finder.Finder{Dialer: n.dialer, Target: toManager, Managers: n.config.Member.Managers, Meet: enrol.HomeOf(n.dialer.Credential).Meet}
 	// A cause that repeats, such as a name that is taken, is neither logged nor
 	// tried again at full speed.
 	var last string
@@ -134,6 +134,7 @@ func (n *node) watchOrders(ctx context.Context, conn *rpc.Conn, memory *memory) 
 		}
 		have = orders
 		n.apply(have)
+		enrol.HomeOf(n.dialer.Credential).NoteManagers(have.Managers)
 		n.standing.noteOrders()
 		if err := memory.note(ctx, conn, n.store.Map()); err != nil {
 			return err

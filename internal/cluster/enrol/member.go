@@ -44,9 +44,13 @@ type Member struct {
 }
 
 // Join returns the member's credential, and keeps it fresh until ctx ends. It
-// waits for as long as no manager answers.
+// waits for as long as no manager answers. The credential has the member's Home.
 func (m Member) Join(ctx context.Context) (*pki.Credential, error) {
-	return m.keep(ctx, m.File.Role, nil)
+	credential, err := m.keep(ctx, m.File.Role, nil)
+	if err != nil {
+		return nil, err
+	}
+	return credential, m.OpenHome(credential)
 }
 
 // JoinProcesses is Join for the processes of a node that has joined.
@@ -58,14 +62,22 @@ func (m Member) JoinProcesses(ctx context.Context, node *pki.Credential) (*pki.C
 func (m Member) Managers() []string {
 	saved, _ := os.ReadFile(filepath.Join(m.Dir, "managers")) // absent until RememberManagers
 	managers := strings.Fields(string(saved))
-	// An operator corrects the file if the managers have all moved without the member hearing of it, as in a restore.
-	corrected, _ := Load(m.Path, m.File.Role) // It is empty if the file is gone or damaged.
-	for _, address := range slices.Concat(corrected.Managers, m.File.Managers) {
+	for _, address := range slices.Concat(m.listed(), m.File.Managers) {
 		if !slices.Contains(managers, address) {
 			managers = append(managers, address)
 		}
 	}
 	return managers
+}
+
+// listed returns the managers that the credential file lists now. An operator
+// corrects it if they have all moved without the member hearing of it, as in a restore.
+func (m Member) listed() []string {
+	corrected, err := Load(m.Path, m.File.Role)
+	if err != nil {
+		return m.File.Managers
+	}
+	return corrected.Managers
 }
 
 // RememberManagers saves the present managers, which may all differ from the file's.

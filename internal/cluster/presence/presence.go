@@ -50,6 +50,8 @@ type Report struct {
 // Order is what the leading manager tells a server. The zero value says nothing.
 type Order struct {
 	Leader string
+	// Cluster is the leader's. A server obeys no other than its own.
+	Cluster pki.Cluster `cbor:",omitzero"`
 	// Managers lists the members of their group, and then their spares.
 	Managers []string
 	// Replaced means that another server has the seat that this one's disk remembers.
@@ -89,12 +91,23 @@ type Agent struct {
 	Stop context.CancelCauseFunc
 
 	status func() replica.Status
+	home   *enrol.Home
+	// refused is the last cluster whose answer to a hello was not obeyed.
+	refused uint64
 	// patience replaces Every as the time that a hello may take. Only tests set it.
 	patience time.Duration
 
 	mu     sync.Mutex
 	polled time.Time
 	latest Order
+}
+
+// Membership returns the server's tie to its cluster, which was set on its credential.
+func (a *Agent) Membership() pki.Membership {
+	if a == nil || a.home == nil {
+		return pki.Visitor(0)
+	}
+	return a.home
 }
 
 // Start answers polls and says hello until ctx ends. Status is nil on PostgreSQL.
@@ -107,10 +120,10 @@ func (a *Agent) Start(ctx context.Context, server *rpc.Server, status func() rep
 		return
 	}
 	a.status = status
+	a.home = enrol.HomeOf(a.Dialer.Credential)
 	mux := rpc.NewMux()
 	OpPoll.Handle(mux, func(_ context.Context, order Order) (Report, error) {
-		a.obey(order)
-		return a.report(), nil
+		return a.report(), a.accept(order)
 	})
 	server.Handle(Service, []pki.Role{pki.Manager}, mux.Accept)
 	for status != nil && status().Applied > 0 && a.hello(ctx).Replaced && sleep.For(ctx, Every) {
@@ -150,6 +163,17 @@ func (a *Agent) report() Report {
 	return r
 }
 
+// accept obeys an order, unless it comes from another cluster.
+func (a *Agent) accept(order Order) error {
+	if a.home != nil && order.Leader != "" {
+		if err := a.home.Hear(order.Cluster); err != nil {
+			return err
+		}
+	}
+	a.obey(order)
+	return nil
+}
+
 func (a *Agent) obey(order Order) {
 	if order.Leader == "" {
 		return
@@ -181,9 +205,17 @@ func (a *Agent) hello(ctx context.Context) Order {
 		}()
 	}
 	for range managers {
-		if order := <-answers; order.Leader != "" {
-			a.obey(order)
+		order := <-answers
+		if order.Leader == "" {
+			continue
+		}
+		err := a.accept(order)
+		if err == nil {
 			return order
+		}
+		if a.refused != order.Cluster.ID {
+			a.refused = order.Cluster.ID
+			slog.Warn("this server does not follow the managers that answered it", "cause", err)
 		}
 	}
 	return Order{}
@@ -192,5 +224,5 @@ func (a *Agent) hello(ctx context.Context) Order {
 func (a *Agent) greet(ctx context.Context, address string, report Report) (Order, error) {
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(a.patience, Every))
 	defer cancel()
-	return OpHello.CallOnce(ctx, a.Dialer, address, rpc.Target{Role: pki.Manager, Service: HelloService}, report)
+	return OpHello.CallOnce(ctx, a.Dialer, address, rpc.Target{Role: pki.Manager, Service: HelloService, AnyCluster: true}, report)
 }

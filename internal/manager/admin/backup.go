@@ -136,8 +136,8 @@ func addFile(archive *zip.Writer, name, path string) error {
 
 // Restore founds the cluster again, in place of Bootstrap, from the backup at
 // path. Every old manager must be stopped for good. The build that served is
-// deployed again, with a version above any made before or since the backup. With
-// forgetStores the cluster starts with no shards, for when they were lost too.
+// deployed again, with a version above any made before or since the backup. With forgetStores
+// it is another cluster, which has none of the old one's servers and may run beside it.
 func (c *Client) Restore(ctx context.Context, path string, forgetStores bool) error {
 	archive, err := zip.OpenReader(path)
 	if err != nil {
@@ -147,6 +147,12 @@ func (c *Client) Restore(ctx context.Context, path string, forgetStores bool) er
 	m, state, err := readBackup(archive)
 	if err != nil {
 		return fmt.Errorf("%s is %w: %w", path, ErrBadBackup, err)
+	}
+	if err = c.leaveCluster(ctx); err == nil && !forgetStores {
+		err = c.checkStopped(ctx, state)
+	}
+	if err != nil {
+		return err
 	}
 	err = withScratch(func(scratch *blob.Store) error {
 		for _, hash := range m.Binaries {

@@ -11,6 +11,7 @@ import (
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/enrol"
 	"github.com/placewell/placewell/internal/manager/finder"
 	"github.com/placewell/placewell/internal/manager/planner"
 	"github.com/placewell/placewell/internal/store/kv"
@@ -35,6 +36,9 @@ type Client struct {
 	Remembered Addresses
 	// Patience replaces DefaultPatience.
 	Patience time.Duration
+
+	home     enrol.Home
+	homeOnce sync.Once
 
 	mu sync.Mutex
 	// link keeps the leader's address after its connection has been dropped.
@@ -192,12 +196,14 @@ func (c *Client) connect(ctx context.Context, patience time.Duration) (*rpc.Conn
 	if c.link.Conn == nil {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		target := rpc.Target{Role: pki.Manager, Service: Service}
-		found, err := finder.Finder{Dialer: c.Dialer, Target: target, Managers: c.everyAddress}.Find(ctx, c.link.Address)
+		target := rpc.Target{Role: pki.Manager, Service: Service, AnyCluster: true}
+		found, err := finder.Finder{Dialer: c.Dialer, Target: target, Managers: c.everyAddress, Meet: c.Home().Meet}.Find(ctx, c.link.Address)
 		if err != nil {
 			return nil, "", err
 		}
 		c.link = found
+		// A server that the command names, or that the leader lists, may be another cluster's.
+		c.Dialer.Credential.SetMembership(pki.Visitor(c.Home().Tie().ID))
 	}
 	return c.link.Conn, c.link.Address, nil
 }

@@ -16,11 +16,8 @@ import (
 // Bootstrap founds the cluster. Every manager must be running and empty. If it
 // exists already, the error is replica.ErrBootstrapped.
 func (c *Client) Bootstrap(ctx context.Context) error {
-	// The first addresses may all be empty because the group has moved on from them.
-	for _, s := range c.group(pki.Manager, c.Remembered.Members).Statuses(ctx) {
-		if s.Bootstrapped {
-			return fmt.Errorf("%w: %s belongs to it", replica.ErrBootstrapped, s.Address)
-		}
+	if err := c.leaveCluster(ctx); err != nil {
+		return err
 	}
 	if err := c.group(pki.Manager, c.Managers).AwaitEmpty(ctx); err != nil {
 		return err

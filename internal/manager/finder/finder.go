@@ -15,6 +15,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/enrol"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -41,6 +42,13 @@ type Leadership struct {
 	Leader, Waiting string
 	// Address is the manager's own. One of v0.6.0 gives none.
 	Address string `cbor:",omitempty"`
+	// Cluster is the one that the manager is in.
+	Cluster pki.Cluster `cbor:",omitzero"`
+}
+
+// Differs reports whether the two disagree on who leads, or on why nobody does.
+func (l Leadership) Differs(other Leadership) bool {
+	return l.Leading != other.Leading || l.Leader != other.Leader || l.Waiting != other.Waiting
 }
 
 // A Finder connects to a service of the leading manager.
@@ -48,6 +56,8 @@ type Finder struct {
 	Dialer   *rpc.Dialer
 	Target   rpc.Target
 	Managers func() []string
+	// Meet, if set, may refuse a manager's cluster, as enrol.Home.Meet does. Nothing that such a manager says is followed.
+	Meet func(theirs pki.Cluster, leads bool) error
 }
 
 // A Path is a connection to the leader.
@@ -195,13 +205,16 @@ func (l *links) probe(ctx context.Context, address string, answers chan<- answer
 		if err == nil && said.Leader == address && said.Address != "" && said.Address != address {
 			err = fmt.Errorf("the manager there is %s", said.Address)
 		}
+		if err == nil {
+			err = l.meet(said)
+		}
 		cancel()
 		switch {
 		case ctx.Err() != nil:
 			return
 		case err != nil:
 			a.err, a.broken = err, true
-			if conn != nil {
+			if conn != nil && !errors.Is(err, enrol.ErrOtherCluster) {
 				conn.Close()
 			}
 		case said.Leading:
@@ -218,4 +231,11 @@ func (l *links) probe(ctx context.Context, address string, answers chan<- answer
 			return
 		}
 	}
+}
+
+func (f Finder) meet(said Leadership) error {
+	if f.Meet == nil {
+		return nil
+	}
+	return f.Meet(said.Cluster, said.Leading)
 }

@@ -83,7 +83,7 @@ func (l *links) openThrough(ctx context.Context, follower, leader string) (conn,
 		conn, err = through(l.Dialer, carrier, leader).Dial(ctx, leader, l.Target)
 	}
 	if err == nil {
-		if err = leads(ctx, conn); err != nil {
+		if err = l.leads(ctx, conn); err != nil {
 			conn.Close()
 		}
 	}
@@ -94,12 +94,15 @@ func (l *links) openThrough(ctx context.Context, follower, leader string) (conn,
 }
 
 // leads asks a manager whether it leads, which also lets a new session begin on conn.
-func leads(ctx context.Context, conn *rpc.Conn) error {
+func (l *links) leads(ctx context.Context, conn *rpc.Conn) error {
 	said, err := OpLeader.Call(ctx, conn, Leadership{Leading: true})
-	if err == nil && !said.Leading {
+	if err != nil {
+		return err
+	}
+	if !said.Leading {
 		return errors.New("does not lead")
 	}
-	return err
+	return l.meet(said)
 }
 
 // through returns a dialer that reaches the leader over carrier, and all others as d does.
@@ -118,7 +121,7 @@ func through(d *rpc.Dialer, carrier *rpc.Conn, leader string) *rpc.Dialer {
 func (l *links) direct(ctx context.Context, leader string) answer {
 	ctx, cancel := context.WithTimeout(ctx, directTime+acceptTime)
 	defer cancel()
-	if conn := l.held(leader); conn != nil && conn.Responsive() && leads(ctx, conn) == nil {
+	if conn := l.held(leader); conn != nil && conn.Responsive() && l.leads(ctx, conn) == nil {
 		return answer{address: leader, conn: conn}
 	}
 	return answer{}

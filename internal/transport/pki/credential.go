@@ -17,6 +17,8 @@ type Credential struct {
 	root  *x509.Certificate
 	roots *x509.CertPool
 	own   atomic.Pointer[tls.Certificate] // empty if the credential is anonymous
+
+	membership atomic.Pointer[Membership]
 }
 
 func newCredential(b bundle) *Credential {

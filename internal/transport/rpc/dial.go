@@ -27,6 +27,8 @@ type hello struct {
 	// Member and Group are the Target's. A server of v0.6.0 ignores them.
 	Member string `cbor:",omitempty"`
 	Group  uint64 `cbor:",omitempty"`
+	// Cluster is the client's, unless it is not known. A server of v0.7.0 ignores it.
+	Cluster pki.Cluster `cbor:",omitzero"`
 	// Release is the client's. The server gives its own as the number of its reply.
 	Release release.Number
 	// Lane offers datagrams. The server accepts with an offer of its own, as its reply.
@@ -59,6 +61,8 @@ type Target struct {
 	ByName bool
 	// Group names the group that the calls are meant for. The service checks it; see [GroupOf].
 	Group uint64
+	// AnyCluster reaches a server of any pki.Cluster. The caller must then ask which one it is in.
+	AnyCluster bool
 	// Patience overrides the dialer's. A long GiveUp also lengthens the wait for the greeting's answer.
 	Patience Patience
 	// OnNotice, if set, takes what a [Notifier] sends. It must not wait for anything, or keep the bytes.
@@ -158,9 +162,13 @@ func (d *Dialer) greet(s *socket, target Target, offer []byte) (_ *frameReader, 
 		return nil, nil, errors.New(err.Error())
 	}
 	s.roundTrip, _ = s.path()
+	var cluster pki.Cluster
+	if !target.AnyCluster {
+		cluster = d.Credential.Membership().Cluster()
+	}
 	greeting, err := encoding.Marshal(hello{
 		Protocol: protocol, Service: target.Service, Version: target.Version, Incarnation: target.Incarnation,
-		Member: target.member, Group: target.Group, Release: release.Current, Lane: offer, RoundTrip: s.roundTrip,
+		Member: target.member, Group: target.Group, Cluster: cluster, Release: release.Current, Lane: offer, RoundTrip: s.roundTrip,
 	})
 	if err != nil {
 		return nil, nil, err

@@ -91,6 +91,11 @@ func (s *Server) admit(ctx context.Context, peer Peer, asked hello) (binding, er
 	case asked.Incarnation != 0 && asked.Incarnation != s.Incarnation:
 		return binding{}, fmt.Errorf("the server is incarnation %x, not %x", s.Incarnation, asked.Incarnation)
 	}
+	if asked.Cluster.ID != 0 {
+		if err := s.Credential.Membership().Admit(peer.Role, asked.Cluster); err != nil {
+			return binding{}, err
+		}
+	}
 	peer.Release, peer.Group = asked.Release, asked.Group
 	handler := offered.accept(ctx, peer)
 	if handler == nil {

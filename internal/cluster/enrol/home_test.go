@@ -1,0 +1,111 @@
+package enrol
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/transport/pki"
+)
+
+var (
+	production = pki.Cluster{ID: 1, Lineage: 7, Managers: []string{"a:1", "b:1", "c:1"}}
+	elsewhere  = []string{"x:1", "y:1", "z:1"}
+	rehearsal  = pki.Cluster{ID: 2, Lineage: 8, Managers: elsewhere}
+	successor  = pki.Cluster{ID: 3, Lineage: 7, Managers: elsewhere}
+)
+
+// openHome starts a member whose credential file has the given list.
+func openHome(t *testing.T, dir string, listed []string) *Home {
+	t.Helper()
+	credential := new(pki.Credential)
+	must.Pass(t, Member{Dir: dir, File: File{Managers: listed}}.OpenHome(credential))
+	return HomeOf(credential)
+}
+
+func wantRefusal(t *testing.T, what string, err error) {
+	t.Helper()
+	if !errors.Is(err, ErrOtherCluster) {
+		t.Errorf("%s gave %v", what, err)
+	}
+}
+
+func TestAMemberFollowsOnlyManagersThatTookItsOwnsPlace(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		theirs  pki.Cluster
+		listed  []string
+		follows bool
+	}{
+		"a rehearsal":                            {rehearsal, production.Managers, false},
+		"a rehearsal at one of its addresses":    {pki.Cluster{ID: 2, Lineage: 8, Managers: []string{"a:1"}}, production.Managers, false},
+		"a cluster at most of its addresses":     {pki.Cluster{ID: 2, Lineage: 8, Managers: []string{"a:1", "b:1", "z:1"}}, production.Managers, true},
+		"a cluster that its file lists now":      {rehearsal, elsewhere, true},
+		"a cluster restored with the same store": {successor, production.Managers, true},
+	} {
+		dir := t.TempDir()
+		must.Pass(t, openHome(t, dir, production.Managers).Meet(production, true))
+		restarted := openHome(t, dir, c.listed)
+		err := restarted.Meet(c.theirs, true)
+		if (err == nil) != c.follows || (restarted.Cluster().ID == c.theirs.ID) != c.follows {
+			t.Errorf("%s gave %v, and the member is in cluster %d", name, err, restarted.Cluster().ID)
+		}
+	}
+}
+
+func TestAnOutdatedListLeadsToNoOtherCluster(t *testing.T) {
+	t.Parallel()
+	h := openHome(t, t.TempDir(), elsewhere)
+	must.Pass(t, h.Meet(pki.Cluster{ID: production.ID, Lineage: production.Lineage, Managers: elsewhere}, true))
+	h.NoteManagers(production.Managers)
+	wantRefusal(t, "a rehearsal at the addresses that the managers have left", h.Meet(rehearsal, true))
+}
+
+func TestManagersThatRanBesideAServersOwnNeverSucceedThem(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		h := openHome(t, dir, production.Managers)
+		must.Pass(t, h.Hear(production))
+		wantRefusal(t, "a restore beside running managers", h.Admit(pki.Manager, successor))
+		must.Pass(t, h.Hear(production))
+		time.Sleep(time.Hour)
+		wantRefusal(t, "the same, once those are silent", h.Admit(pki.Manager, successor))
+		wantRefusal(t, "the same, after a restart", openHome(t, dir, production.Managers).Admit(pki.Manager, successor))
+	})
+}
+
+func TestFormerManagersDoNotTakeAServerBack(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h := openHome(t, t.TempDir(), production.Managers)
+		must.Pass(t, h.Hear(production))
+		time.Sleep(time.Hour)
+		wantRefusal(t, "a command of the restored cluster", h.Admit(pki.Admin, successor))
+		must.Pass(t, h.Admit(pki.Manager, successor))
+		time.Sleep(time.Hour)
+		wantRefusal(t, "a former manager", h.Admit(pki.Manager, production))
+	})
+}
+
+func TestAnEmptyServerJoinsOnlyManagersThatItWasToldOf(t *testing.T) {
+	t.Parallel()
+	h := openHome(t, t.TempDir(), elsewhere)
+	wantRefusal(t, "a poll of its address", h.Admit(pki.Manager, production))
+	must.Pass(t, h.Admit(pki.Manager, rehearsal))
+}
+
+func TestADamagedTieIsNamed(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	path := filepath.Join(dir, "cluster")
+	must.Pass(t, os.WriteFile(path, []byte("{"), 0o600))
+	if err := (Member{Dir: dir}).OpenHome(new(pki.Credential)); err == nil || !strings.Contains(err.Error(), path) {
+		t.Errorf("got %v", err)
+	}
+}

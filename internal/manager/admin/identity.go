@@ -1,0 +1,60 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/placewell/placewell/internal/cluster/enrol"
+	"github.com/placewell/placewell/internal/manager/records"
+	"github.com/placewell/placewell/internal/replica"
+	"github.com/placewell/placewell/internal/replica/statedb"
+	"github.com/placewell/placewell/internal/transport/pki"
+)
+
+// Home returns what keeps the client to one cluster.
+func (c *Client) Home() *enrol.Home {
+	c.homeOnce.Do(func() { c.home.Listed = func() []string { return c.Managers } })
+	return &c.home
+}
+
+// leaveCluster comes before the client founds a cluster. The addresses in its credential may all be
+// empty because the cluster that it knows has moved on from them, so it fails if that one still runs.
+func (c *Client) leaveCluster(ctx context.Context) error {
+	c.Dialer.Credential.SetMembership(pki.Visitor(0))
+	for _, s := range c.group(pki.Manager, slices.Concat(c.Managers, c.Remembered.Members)).Statuses(ctx) {
+		if s.Bootstrapped {
+			return fmt.Errorf("%w: %s belongs to it", replica.ErrBootstrapped, s.Address)
+		}
+	}
+	c.Home().SetTie(enrol.Tie{})
+	return nil
+}
+
+// checkStopped fails if a manager of the cluster whose state is given still runs. Two clusters would then command one store.
+func (c *Client) checkStopped(ctx context.Context, state []byte) error {
+	var servers map[string]records.Server
+	at, err := statedb.ReadCopy(bytes.NewReader(state), func(key, value []byte) (err error) {
+		if string(key) == string(records.Servers) {
+			servers, err = records.Decode[map[string]records.Server](value)
+		}
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrBadBackup, err)
+	}
+	managers := at.Roster.Addresses
+	for address, server := range servers {
+		if server.Manager && !slices.Contains(managers, address) {
+			managers = append(managers, address)
+		}
+	}
+	for _, s := range c.group(pki.Manager, managers).Statuses(ctx) {
+		if s.Group == at.Roster.Group {
+			return fmt.Errorf("the manager %s of the backup's cluster still runs; to take that cluster's place and its store, first stop every "+
+				"old manager for good; to restore beside it, as in a rehearsal, add --forget-shards", s.Address)
+		}
+	}
+	return nil
+}

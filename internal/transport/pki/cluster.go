@@ -1,0 +1,44 @@
+package pki
+
+// A Cluster is one group of managers, and the members that follow it. Several can share a signing key, as a
+// rehearsal of a restore does with the real cluster, so a certificate does not say which one its holder is in.
+type Cluster struct {
+	// ID is that of the managers' group, which each bootstrap and restore chooses anew.
+	// It is 0 if it is not known, as for a member of v0.7.0.
+	ID uint64 `cbor:",omitempty" json:"id"`
+	// Lineage is shared only with the clusters whose place, and store, this one was restored to take. It is 0 if it is not known.
+	Lineage uint64 `cbor:",omitempty" json:"lineage"`
+	// Managers lists the members of the group, and Spares the spare managers.
+	Managers []string `cbor:",omitempty" json:"managers"`
+	Spares   []string `cbor:",omitempty" json:"-"`
+}
+
+// A Membership is a credential holder's tie to one Cluster.
+type Membership interface {
+	// Cluster returns what the holder says of itself when it opens a connection.
+	Cluster() Cluster
+	// Admit may refuse a connection from a caller that names its cluster.
+	Admit(caller Role, theirs Cluster) error
+}
+
+// SetMembership applies to the connections that are opened from now on.
+func (c *Credential) SetMembership(m Membership) { c.membership.Store(&m) }
+
+// Membership returns the one that was set, or else one that names no cluster and admits every caller.
+func (c *Credential) Membership() Membership {
+	if c != nil {
+		if m := c.membership.Load(); m != nil {
+			return *m
+		}
+	}
+	return Visitor(0)
+}
+
+// A Visitor is the Membership of a holder that only calls, such as an operator's command. Its value is a Cluster's ID.
+type Visitor uint64
+
+// Cluster implements Membership.
+func (v Visitor) Cluster() Cluster { return Cluster{ID: uint64(v)} }
+
+// Admit implements Membership.
+func (Visitor) Admit(Role, Cluster) error { return nil }
