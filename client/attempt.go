@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -31,6 +32,10 @@ type attempt struct {
 func (x *exchange) attempt() attempt {
 	var sought, got atomic.Int32
 	lastSend, doubt := x.lastSend(), x.doubt
+	if cause := context.Cause(x.request.Context()); cause != nil {
+		return attempt{cause: cause}
+	}
+	x.aborted = false
 	request := x.request.WithContext(httptrace.WithClientTrace(x.request.Context(), &httptrace.ClientTrace{
 		GetConn: func(string) { sought.Add(1) },
 		GotConn: func(info httptrace.GotConnInfo) {
@@ -85,8 +90,11 @@ func unreachable(err error) bool {
 	if lookup, ok := errors.AsType[*net.DNSError](err); ok {
 		return !lookup.IsNotFound
 	}
+	if slow, ok := errors.AsType[net.Error](err); ok && slow.Timeout() {
+		return true
+	}
 	op, ok := errors.AsType[*net.OpError](err)
-	return ok && op.Op != "remote error" || errors.Is(err, io.EOF)
+	return ok && op.Op != "remote error" || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
 }
 
 const requestIDHeader = "Placewell-Request-Id"
@@ -131,7 +139,7 @@ func (x *exchange) judge(r *http.Response) attempt {
 		if !followed && r.Header.Get("Placewell-Retryable") != "true" {
 			return attempt{answer: r}
 		}
-		again = x.key == ""
+		again, x.aborted = x.key == "", !followed && (x.key != "" || !x.doubt)
 	case "refused":
 		if r.Header.Get("Placewell-Retryable") != "false" {
 			break
@@ -165,8 +173,5 @@ func (x *exchange) judge(r *http.Response) attempt {
 	text, _ := io.ReadAll(io.LimitReader(r.Body, 512)) // the status says enough without it
 	seconds, _ := strconv.ParseUint(r.Header.Get("Retry-After"), 10, 16)
 	cause := fmt.Errorf("%s: %s", r.Status, bytes.TrimSpace(text))
-	if outcomeOf(r) == "aborted" && !followed {
-		cause = fmt.Errorf("%w: %w", ErrAborted, cause)
-	}
 	return attempt{cause: cause, again: again, saturated: r.Header.Get("Placewell-Saturated") != "", retryAfter: time.Duration(seconds) * time.Second}
 }

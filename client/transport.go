@@ -67,7 +67,7 @@ type Error struct {
 	// Key is the request's idempotency key, if it had one. Sending the request again
 	// with it is safe, and "placewell lookup" says what became of it.
 	Key string
-	// Err matches ErrRefused, ErrAborted or ErrUnknown, and the last attempt's cause.
+	// Err matches just one of ErrRefused, ErrAborted and ErrUnknown, and the last attempt's cause.
 	Err error
 	// RequestID is for "placewell why". It is that of the first attempt that was told unknown, or
 	// else of the last that a gateway answered, and is empty if none did.
@@ -252,6 +252,8 @@ type exchange struct {
 	renewable time.Time
 	// doubt is set once an attempt may have run. No later refusal undoes it.
 	doubt bool
+	// aborted is set if the last attempt was told so, and that holds for the whole request.
+	aborted bool
 	// requestID is for an Error. It no longer changes once toldUnknown is set.
 	requestID   string
 	toldUnknown bool
@@ -321,13 +323,24 @@ func (x *exchange) wait(atLeast time.Duration) error {
 	return nil
 }
 
+// failure takes the outcome only from what the attempts have shown. The cause may be
+// that of the context, which an errgroup sets to the error of another request.
 func (x *exchange) failure(cause error) error {
-	key := cmp.Or(x.key, x.chainKey)
-	if errors.Is(cause, ErrAborted) {
-		return &Error{key, cause, x.requestID}
+	verdict := ErrRefused
+	switch {
+	case x.aborted:
+		verdict = ErrAborted
+	case x.doubt || x.chainKey != "":
+		verdict = ErrUnknown
 	}
-	if x.doubt || x.chainKey != "" {
-		return &Error{key, outcome.Unknown("%w", cause), x.requestID}
-	}
-	return &Error{key, outcome.Refused("%w", cause), x.requestID}
+	return &Error{cmp.Or(x.key, x.chainKey), fmt.Errorf("%w: %w", verdict, mereCause{cause}), x.requestID}
 }
+
+// A mereCause matches all that its error does, except an outcome.
+type mereCause struct{ error }
+
+func (c mereCause) Is(target error) bool {
+	return target != ErrRefused && target != ErrAborted && target != ErrUnknown && errors.Is(c.error, target)
+}
+
+func (c mereCause) As(target any) bool { return errors.As(c.error, target) }

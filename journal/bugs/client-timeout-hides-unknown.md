@@ -8,4 +8,12 @@
 
 **Cost.** Up to 250 ms of the timeout.
 
-**Test.** `TestAClientsTimeoutIsUnknown`.
+**Test.** `TestAClientsTimeoutIsUnknown`, and `TestAClientsTimeoutIsUnknownAfterAPause`, which is expected to fail.
+
+## Why the rest stays open
+
+`http.Client` asks its timer after `RoundTrip` has returned, and keeps only the error's text. In one history the transport returns in good time, and its error is kept. In the other
+it returns at the same moment, and the process is then paused. A transport runs no code between the two, and cannot stop the timer.
+
+Returning a made-up 504 would get past the client, but callers are told that a response is final, which is worse. The plain timeout matches neither `ErrRefused` nor `ErrAborted`, so it never
+says that nothing ran. A deadline on the request's context has no such race.
