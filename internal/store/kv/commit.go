@@ -41,7 +41,7 @@ func (t Txn) Commit(ctx context.Context, s Store, d Decision) error {
 		err = conflictIfLost(s.Step(ctx, w, step))
 	}
 	if errors.Is(err, outcome.ErrRefused) {
-		_ = t.Abort(ctx, s, d.Keys) // Otherwise it expires.
+		t.GiveUp(ctx, s, d.Keys)
 	}
 	return err
 }

@@ -22,6 +22,9 @@ const (
 	MaxTxnKeys = 256
 )
 
+// abortTimeout bounds the wait in GiveUp.
+const abortTimeout = time.Second
+
 // TxnSpace is the pinned space with a row for each transaction that is pending, or committed and not yet resolved.
 const TxnSpace = "@txn"
 
@@ -125,6 +128,13 @@ func (t Txn) Swap(ctx context.Context, s Store, w Write) (r Record, won, locked 
 func (t Txn) Abort(ctx context.Context, s Store, keys []Key) error {
 	_, err := s.Step(ctx, Write{Key: t.Key()}, Step{Kind: StepAbort, Txn: t, Keys: keys[:min(len(keys), MaxTxnKeys)]})
 	return err
+}
+
+// GiveUp tries to Abort, even if ctx has ended, which is a common reason to give up. Otherwise t expires.
+func (t Txn) GiveUp(ctx context.Context, s Store, keys []Key) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
+	defer cancel()
+	_ = t.Abort(ctx, s, keys) // It only frees the locks sooner.
 }
 
 // Pending reports whether t, which has begun, may still commit. It does not wait, and needs no Born.

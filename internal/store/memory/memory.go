@@ -112,7 +112,7 @@ func expired(ctx context.Context) error {
 	if ctx.Err() == nil {
 		return nil
 	}
-	return outcome.Refused("store: %w", context.Cause(ctx))
+	return outcome.Refused("store: %w", ctx.Err())
 }
 
 // Get implements kv.Store.
