@@ -64,7 +64,8 @@ func Timeout(d time.Duration) RouteOption {
 
 // Atomic makes each request of a route one transaction, as if the handler ran inside state.Atomically.
 // It commits if the handler answers with a status below 400, and with no gRPC or Connect error.
-// Any other answer is sent as it is, and nothing is written.
+// Any other answer is sent as it is, and nothing is written. It is aborted if its context ends first, if it writes and then
+// reports a GraphQL or JSON-RPC error as a success, or if it returns with no answer after a call or operation gave it an error.
 //
 // The answer to a request with an idempotency key is stored by the write that commits. So after a
 // crash its retry gets either that answer or the outcome "aborted", which means that nothing was

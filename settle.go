@@ -35,6 +35,8 @@ func SettleToken(r *http.Request) string { return agent.SettleToken(r) }
 // It reports whether the key has an answer from Settle, which is the first that any call stored.
 // False means that the request ended as "done" or "failed" by itself, or that its key has
 // expired, and nothing is changed. After an error, such as ErrStillRunning, call it again later.
+//
+// An answer cannot be taken back, so in a transaction Settle gives an error, and fails the transaction.
 func Settle(ctx context.Context, token string, answer Answer) (settled bool, err error) {
 	return agent.Settle(ctx, token, answer.Status, answer.Header, answer.Body)
 }

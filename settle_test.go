@@ -1,6 +1,7 @@
 package placewell_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -85,6 +86,23 @@ func TestAnUnknownKeyIsSettledOnceAndForItsOwnCaller(t *testing.T) {
 	if len(s.tokens) > 0 {
 		t.Error("a retry ran")
 	}
+}
+
+func TestAJobsFormerRunCannotSettleAKey(t *testing.T) {
+	runs := make(chan context.Context)
+	s := startSettling(t, placewell.Job("sweeper", func(_ *empty, ctx context.Context) error {
+		select {
+		case runs <- context.WithoutCancel(ctx):
+		case <-ctx.Done():
+		}
+		return errors.New("it fails, and is started again")
+	}))
+	former, _ := <-runs, <-runs
+	s.post("/fail", "alice", "unknown 504")
+	if settled, err := placewell.Settle(former, <-s.tokens, placewell.Answer{Status: 201}); settled || err == nil || !strings.Contains(err.Error(), "taken over") {
+		t.Errorf("the former run's Settle gave %v, %v", settled, err)
+	}
+	s.post("/fail", "alice", "unknown 504")
 }
 
 func TestATokenFitsOnlyItsCallersKey(t *testing.T) {

@@ -50,6 +50,21 @@ func TestARecordExpiresAfterItsLastWrite(t *testing.T) {
 	})
 }
 
+func TestARefusedInsertDoesNotRenewItsRecord(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		table := statetest.NewTable[int]("kept", state.KeepFor(time.Hour))
+		v := statetest.NewStore(t).Deploy(table)
+		must.Pass(t, table.Insert(v.Context(), "a", 1))
+		time.Sleep(40 * time.Minute)
+		if err := table.Insert(v.Context(), "a", 2); !errors.Is(err, state.ErrExists) {
+			t.Fatalf("a second Insert gave %v", err)
+		}
+		time.Sleep(40 * time.Minute)
+		wantKept(t, v, table, "")
+	})
+}
+
 func TestOnlyTheOperatorShortensAnExpiry(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

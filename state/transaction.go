@@ -20,6 +20,7 @@ var ErrTooLarge = txn.ErrTooLarge
 // that is made with body's ctx, also in the methods that it calls, wherever they run.
 // Transactions are strictly serializable. If body, or a goroutine that it starts, uses the outer ctx instead, it gets an error.
 // Any other goroutine that uses the outer ctx waits until body has returned, so body must not wait for that one.
+// Its write or call is then refused unless the transaction commits.
 //
 //	err := state.Atomically(ctx, func(ctx context.Context) error {
 //		if _, err := Debit.Call(ctx, payment); err != nil {
@@ -34,6 +35,7 @@ var ErrTooLarge = txn.ErrTooLarge
 //
 // Inside another transaction, body becomes a part of that one. A part cannot be undone by itself. So if a call
 // or a nested body has written and then fails, the whole transaction fails, even if the error is ignored.
+// So it does after a write that cannot be made, and after a Put or Delete that would lose the change of a goroutine beside it.
 func Atomically(ctx context.Context, body func(ctx context.Context) error) error {
 	return table.Atomically(ctx, body)
 }

@@ -37,6 +37,7 @@ func Call[A, R any](ctx context.Context, m *decl.Method, arg A) (result R, err e
 			return result, travel.Copy(b.BadArg(err), c.scope)
 		}
 	}
+	err = errExited // The cleanup sees this if the method ends the goroutine.
 	switch f := c.enter(); {
 	case f != nil:
 		result, err = run(&c, f, b, arg)
@@ -62,6 +63,9 @@ func Call[A, R any](ctx context.Context, m *decl.Method, arg A) (result R, err e
 // run runs a method in the replica that the call has entered.
 func run[A, R any](c *callState, f *frame, b *decl.Bound[A, R], arg A) (result R, err error) {
 	defer c.leave(&err)
+	if c.cleanup.txn != nil {
+		defer c.cleanup.txn.Occupy(f).Restore()
+	}
 	if result, err = b.Run(f, c.replica.Value, arg); err == nil && !b.FlatResult {
 		if result, err = b.Result.Copy(result); err != nil {
 			err = b.BadResult(err)

@@ -48,6 +48,9 @@ func (a *Agent) serveHTTP(ctx context.Context, x *relay.Exchange) (result relay.
 		setID(&f.scope.request.failures, x.RequestID())
 		w.startTiming()
 		w.keyParam, f.scope.txn = route.KeyParam, transaction
+		if transaction != nil {
+			defer transaction.Occupy(f).Restore()
+		}
 		err := x.Run(f, &f.scope.own, w)
 		if failure := f.scope.request.failure.Load(); failure != nil {
 			return *failure
@@ -154,6 +157,8 @@ type response struct {
 	// keyParam is the route's, and returned is set if the handler did not panic.
 	keyParam string
 	returned bool
+	// silent is set if the handler returned with neither a status nor a body.
+	silent bool
 }
 
 func (w *response) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
@@ -162,11 +167,14 @@ func (w *response) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
 	}
 	w.keyed, w.method = r.Header["Idempotency-Key"] != nil, r.Method
 	keepLastMessageReadable(r.Header)
+	if w.scope.txn != nil {
+		keepBodyReadable(r.Header)
+	}
 	if w.keyParam != "" {
 		defer w.noteKeyIfFailed(r)
 	}
 	w.handler.ServeHTTP(w, r)
-	w.returned = true
+	w.returned, w.silent = true, w.Status() == 0
 	w.endMessages()
 	if w.cutShort.Load() && !w.hijacked {
 		w.Flush() // The stream will be broken off, which must not lose its goodbye.

@@ -1,12 +1,9 @@
 package agent
 
 import (
-	"bytes"
-	"compress/gzip"
 	"encoding/base64"
 	"encoding/binary"
 	"encoding/json"
-	"io"
 	"net/http"
 	"regexp"
 	"strings"
@@ -101,14 +98,7 @@ func (l *lastMessage) body() []byte {
 	if l.held[0]&compressedFlag == 0 {
 		return body
 	}
-	unzipped, err := gzip.NewReader(bytes.NewReader(body))
-	if err == nil {
-		body, err = io.ReadAll(unzipped)
-	}
-	if err != nil {
-		return nil
-	}
-	return body
+	return gunzip(body)
 }
 
 // connectEnd is the last message of a Connect stream.

@@ -245,6 +245,9 @@ func (f *frame) Value(key any) any {
 // OpenBodies implements txn.Owner.
 func (f *frame) OpenBodies() *txn.OpenBodies { return &f.scope.request.bodies }
 
+// ServesNoRequest implements txn.Owner.
+func (f *frame) ServesNoRequest() bool { return f.scope.request.workload == nil }
+
 // frameOf returns the frame that ctx was derived from, or nil.
 func frameOf(ctx context.Context) *frame {
 	f, _ := ctx.Value(frameKey{}).(*frame)

@@ -65,6 +65,9 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte) ([]byte, e
 		r := f.scope.request
 		served, f.scope.metadata, f.scope.txn = f, h.metadata, joined
 		setID(&r.failures, h.requestID)
+		if joined != nil {
+			defer joined.Occupy(f).Restore()
+		}
 		if h.timed {
 			f.scope.timed = timing.Start(m.module)
 		}

@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"net/http"
 
+	"github.com/placewell/placewell/internal/agent/txn"
 	"github.com/placewell/placewell/internal/gateway/ledger"
+	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/relay"
 )
 
@@ -17,6 +19,9 @@ const tokenPrefix = "k1."
 
 // ErrStillRunning is Settle's error while the request's gateway may yet store an answer.
 var ErrStillRunning = errors.New("the request with this key may still be running")
+
+var errSettleInTransaction = errors.New("an answer cannot be taken back, so a transaction cannot give one; " +
+	"call Settle after the commit, or from a task that the transaction sends and that is not Atomic")
 
 // SettleToken returns the token of a handler's keyed request, or "".
 func SettleToken(r *http.Request) string {
@@ -51,11 +56,16 @@ func Settle(ctx context.Context, text string, status int, header http.Header, bo
 		return false, err
 	case f == nil:
 		return false, errors.New("it needs a context from the runtime: that of a request, method, task or test")
+	case txn.Of(ctx) != nil:
+		return false, txn.FailWrite(ctx, errSettleInTransaction)
 	// A redirect would need its followers, which only the request's gateway can work out.
 	case status < http.StatusOK || status > 599 || status/100 == 3:
 		return false, fmt.Errorf("the status is %d, and must be of class 2xx, 4xx or 5xx", status)
 	case len(body) > 0 && !relay.BodyAllowed(status):
 		return false, fmt.Errorf("an answer with status %d can have no body", status)
+	}
+	if err := txn.CheckContext(ctx, true); err != nil {
+		return false, err
 	}
 	a := f.scope.agent
 	f.scope.request.begin()
@@ -64,11 +74,22 @@ func Settle(ctx context.Context, text string, status int, header http.Header, bo
 		return false, err
 	}
 	answer := relay.Answer{Status: status, Header: relay.FieldsOf(withoutFraming(header)), Body: body}
-	settlement, err := ledger.SettleLater(ctx, a.config.Store, token, f.versionState().version, answer.Append(nil))
+	settlement, err := ledger.SettleLater(ctx, holdersStore{a.config.Store, holderOf(ctx)}, token, f.versionState().version, answer.Append(nil))
 	if settlement == ledger.StillRunning {
 		err = ErrStillRunning
 	}
 	return settlement == ledger.Settled, f.scope.note(err)
+}
+
+// A holdersStore makes its writes those of a run of a job, so that the store refuses them once another run has taken over.
+type holdersStore struct {
+	kv.Store
+	holder uint64
+}
+
+func (s holdersStore) Swap(ctx context.Context, w kv.Write) (kv.Record, bool, error) {
+	w.Holder = s.holder
+	return s.Store.Swap(ctx, w)
 }
 
 // withoutFraming leaves it to the gateway to say where the body ends.

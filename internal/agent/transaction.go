@@ -24,11 +24,15 @@ var errNotBegun = outcome.Refused("the route is Atomic, and its gateway has not 
 var (
 	errLateStatus  = errors.New("the handler of an Atomic route gave an error status after its response had begun as a success")
 	errNoRPCStatus = errors.New("the gRPC or Connect response of an Atomic route must end in a status, with no compression but gzip")
+	errNoAnswer    = errors.New("the handler of an Atomic route got an error from a call or operation, and returned with no answer; to commit all the same, write a status")
+	errUpgrade     = errors.New("an Atomic route cannot switch protocols")
+	errErrorInBody = errors.New("the handler of an Atomic route made writes, and answered with a GraphQL or JSON-RPC error under the status of a success; " +
+		"give it a status of 400 or above, or call Succeed to commit all the same")
 )
 
 // enterTransaction gives the call its part in the transaction of ctx, if that has one.
 func (c *callState) enterTransaction(ctx context.Context) (err error) {
-	if err := txn.CheckContext(ctx); err != nil {
+	if err := txn.CheckContext(ctx, true); err != nil {
 		return err
 	}
 	if txn.InBody() {
@@ -99,17 +103,23 @@ func (w *response) decide(ctx context.Context, result relay.Result, end *ending)
 
 // checkVerdict returns an error unless the handler, its client and isSuccess are sure to agree on whether the answer is a success.
 func (w *response) checkVerdict() error {
-	kind := w.Header().Get("Content-Type")
+	kind, succeeded := w.Header().Get("Content-Type"), w.scope.request.succeeded.Load()
 	switch {
 	case w.Status() >= http.StatusBadRequest:
 	case w.gaveError:
 		return errLateStatus
+	case w.silent && w.grpcStatus() == "" && w.scope.txn.GotError() && !succeeded:
+		return errNoAnswer
+	case w.Status() == http.StatusSwitchingProtocols:
+		return errUpgrade
 	case w.last != nil && len(w.last.held) > 0:
 		if len(w.last.body()) == 0 {
 			return errNoRPCStatus
 		}
 	case strings.HasPrefix(kind, "application/connect+"), strings.HasPrefix(kind, "application/grpc") && w.grpcStatus() == "":
 		return errNoRPCStatus
+	case !succeeded && w.scope.txn.Wrote() && hasErrorInBody(w.Held()):
+		return errErrorInBody
 	}
 	return nil
 }

@@ -18,6 +18,12 @@ const Main Serial = 1
 // Serial returns that of the goroutine.
 func (t Trace) Serial() Serial { return serialAfter(t, "goroutine ") }
 
+// CurrentSerial returns that of the calling goroutine. It walks the stack, which takes some microseconds.
+func CurrentSerial() Serial {
+	head := make([]byte, 32)
+	return Trace(head[:runtime.Stack(head, false)]).Serial()
+}
+
 // Parent returns the serial of the goroutine that started it, or 0.
 func (t Trace) Parent() Serial { return serialAfter(t, " in goroutine ") }
 

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/placewell/placewell/internal/agent/goroutine"
+	"github.com/placewell/placewell/internal/agent/txn"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
 )
@@ -48,6 +50,10 @@ type writer struct {
 
 // update applies edit to the record of key atomically, and returns its error.
 func (o operation) update(ctx context.Context, key kv.Key, always bool, edit edit) error {
+	if txn.InBody() { // The goroutine may run other callers' edits, which are no part of its transaction.
+		defer goroutine.CurrentLabels().Restore()
+		txn.SuspendBody()
+	}
 	err := o.submit(key, &update{ctx: ctx, edit: edit, always: always, origin: o.Origin})
 	if p, ok := errors.AsType[*panicked](err); ok {
 		panic(p)

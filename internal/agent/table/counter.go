@@ -45,6 +45,17 @@ func DeclareCounter(name string) *Counter {
 
 // Take subtracts an amount, or returns a *Shortage. Without wait, it returns at once if it is in a transaction.
 func (c *Counter) Take(ctx context.Context, key string, amount int64, wait bool) error {
+	switch err := c.take(ctx, key, amount, wait); {
+	case !wait:
+		return txn.FailUnawaited(ctx, err)
+	case errors.Is(err, ErrNotEnough):
+		return txn.NoteError(ctx, err)
+	default:
+		return txn.FailWrite(ctx, err)
+	}
+}
+
+func (c *Counter) take(ctx context.Context, key string, amount int64, wait bool) error {
 	s, err := c.enter(ctx, key, amount, true)
 	defer s.end()
 	take := func(op *txn.Op) error {
@@ -81,7 +92,7 @@ func (c *Counter) Give(ctx context.Context, key string, amount int64) error {
 	default:
 		err = s.txn.StartWith(s.writer(), c.rider(kv.StepGive, key, amount), func(op *txn.Op) error { return c.describe(key, op.Give(amount)) })
 	}
-	return outcome.Note(ctx, c.describe(key, err))
+	return txn.FailUnawaited(ctx, outcome.Note(ctx, c.describe(key, err)))
 }
 
 // Bounds returns the least and the most that a quantity can be once the open transactions have ended.
@@ -98,7 +109,7 @@ func (c *Counter) Bounds(ctx context.Context, key string) (least, most int64, _ 
 			return err
 		})
 	}
-	return least, most, c.describe(key, err)
+	return least, most, txn.NoteError(ctx, c.describe(key, err))
 }
 
 // Delete sets a quantity to 0, and frees its place in the store.
@@ -112,7 +123,7 @@ func (c *Counter) Delete(ctx context.Context, key string) error {
 	default:
 		err = kv.DeleteCounter(ctx, s.config.Store, s.writer(), c.key(key))
 	}
-	return outcome.Note(ctx, c.describe(key, err))
+	return txn.NoteError(ctx, outcome.Note(ctx, c.describe(key, err)))
 }
 
 // Scan is that of a table, for the keys whose quantity may be above 0.

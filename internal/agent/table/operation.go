@@ -52,7 +52,7 @@ func enterSession(ctx context.Context, write bool) (operation, error) {
 }
 
 func (s *Session) enter(ctx context.Context, write bool) (operation, error) {
-	if err := txn.CheckContext(ctx); err != nil {
+	if err := txn.CheckContext(ctx, write); err != nil {
 		return operation{Session: s}, err
 	}
 	return s.enterChecked(ctx, write)

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/placewell/placewell/internal/agent/txn"
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/store/kv"
 )
@@ -21,12 +22,14 @@ var ErrExists = errors.New("the key has a record already")
 // Get returns the value of key, and whether there is one. In this and the other
 // operations, T must be the type of d's own form.
 func Get[T any](ctx context.Context, d *Declaration, key string) (value T, found bool, err error) {
-	return read[T](ctx, d, key, false)
+	value, found, err = read[T](ctx, d, key, false)
+	return value, found, txn.NoteError(ctx, err)
 }
 
 // Peek is Get without regard to any transaction, that of ctx included.
 func Peek[T any](ctx context.Context, d *Declaration, key string) (value T, found bool, err error) {
-	return read[T](ctx, d, key, true)
+	value, found, err = read[T](ctx, d, key, true)
+	return value, found, txn.NoteError(ctx, err)
 }
 
 func read[T any](ctx context.Context, d *Declaration, key string, peek bool) (value T, found bool, err error) {
@@ -68,11 +71,11 @@ func Put[T any](ctx context.Context, d *Declaration, key string, value T) error 
 	defer s.end()
 	switch {
 	case err != nil:
-		return d.fail(ctx, key, err)
+		return txn.FailUnawaited(ctx, d.fail(ctx, key, err))
 	case s.txn != nil:
-		return d.fail(ctx, key, putInTxn(&s, d, key, value))
+		return txn.FailUnawaited(ctx, d.fail(ctx, key, putInTxn(&s, d, key, value)))
 	}
-	_, err = modify(ctx, s, d, key, true, func(stored *T, _ bool) error {
+	_, err = modify(ctx, s, d, key, editing{whole: true, always: true}, func(stored *T, _ bool) error {
 		*stored = value
 		return nil
 	})
@@ -84,9 +87,9 @@ func Insert[T any](ctx context.Context, d *Declaration, key string, value T) err
 	s, err := enter(ctx, d, key, true)
 	defer s.end()
 	if err != nil {
-		return d.fail(ctx, key, err)
+		return txn.FailWrite(ctx, d.fail(ctx, key, err))
 	}
-	_, err = modify(ctx, s, d, key, true, func(stored *T, exists bool) error {
+	_, err = modify(ctx, s, d, key, editing{whole: true}, func(stored *T, exists bool) error {
 		if exists {
 			return d.describe(key, ErrExists)
 		}
@@ -111,7 +114,7 @@ func Delete(ctx context.Context, d *Declaration, key string) error {
 		_, _, err = s.swap(ctx, s.author, kv.Write{Key: d.key(key), Always: true, Delete: true})
 		noteSlowStore(s.Origin, time.Since(began), err)
 	}
-	return d.fail(ctx, key, err)
+	return txn.FailUnawaited(ctx, d.fail(ctx, key, err))
 }
 
 // Update changes the value of key atomically, and returns the new value. An
@@ -121,13 +124,16 @@ func Update[T any](ctx context.Context, d *Declaration, key string, change func(
 	defer s.end()
 	if err != nil {
 		var zero T
-		return zero, d.fail(ctx, key, err)
+		return zero, txn.FailWrite(ctx, d.fail(ctx, key, err))
 	}
-	return modify(ctx, s, d, key, false, change)
+	return modify(ctx, s, d, key, editing{}, change)
 }
 
-// modify is Update, and with whole as in Declaration.edit.
-func modify[T any](ctx context.Context, s operation, d *Declaration, key string, whole bool, change func(*T, bool) error) (zero T, err error) {
+// An editing has whole as in Declaration.edit, and always as in update. Only a change that cannot fail may have always.
+type editing struct{ whole, always bool }
+
+// modify is Update, Insert or Put.
+func modify[T any](ctx context.Context, s operation, d *Declaration, key string, how editing, change func(*T, bool) error) (zero T, err error) {
 	// last is what the latest run of change gave.
 	var last struct {
 		value *T
@@ -136,7 +142,7 @@ func modify[T any](ctx context.Context, s operation, d *Declaration, key string,
 	session := s.Session
 	apply := func(old []byte) ([]byte, error) {
 		last.err = nil
-		next, err := d.edit(old, session.use(d), whole, func(value any) error {
+		next, err := d.edit(old, session.use(d), how.whole, func(value any) error {
 			last.value = value.(*T)
 			last.err = change(last.value, old != nil)
 			return last.err
@@ -152,17 +158,17 @@ func modify[T any](ctx context.Context, s operation, d *Declaration, key string,
 	}
 	switch {
 	case s.txn != nil:
-		err = s.updateInTxn(ctx, d, key, whole, apply)
+		err = s.updateInTxn(ctx, d, key, how.whole, apply)
 	case len(d.indexes) > 0:
-		err = s.updateIndexed(ctx, d, key, whole, apply)
+		err = s.updateIndexed(ctx, d, key, how.always, apply)
 	default:
-		err = s.update(ctx, d.key(key), whole, apply)
+		err = s.update(ctx, d.key(key), how.always, apply)
 	}
 	switch {
 	case err != nil:
-		return zero, d.fail(ctx, key, err)
+		return zero, txn.FailWrite(ctx, d.fail(ctx, key, err))
 	case last.err != nil:
-		return zero, last.err
+		return zero, txn.NoteError(ctx, last.err)
 	}
 	return *last.value, nil
 }

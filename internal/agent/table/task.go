@@ -45,7 +45,7 @@ func Send[T any](ctx context.Context, d *Declaration, argument T, how Sending) e
 	}
 	if err != nil {
 		kind, _ := queue.KindOf(d.schema.Name)
-		return outcome.Note(ctx, fmt.Errorf("sending task %s: %w", kind, err))
+		return txn.FailUnawaited(ctx, outcome.Note(ctx, fmt.Errorf("sending task %s: %w", kind, err)))
 	}
 	return nil
 }

@@ -22,7 +22,10 @@ func Atomically(ctx context.Context, body func(context.Context) error) error {
 
 // Transact is Atomically for the runtime's own use. The program never sees ctx, so that needs no guard.
 func Transact(ctx context.Context, body func(context.Context) error) error {
-	return startTransaction(ctx, func(ctx context.Context, scope *txn.Scope) error { return body(txn.With(ctx, scope)) })
+	return startTransaction(ctx, func(ctx context.Context, scope *txn.Scope) error {
+		defer scope.Occupy(ctx).Restore()
+		return body(txn.With(ctx, scope))
+	})
 }
 
 func startTransaction(ctx context.Context, work func(context.Context, *txn.Scope) error) error {
@@ -35,7 +38,7 @@ func startTransaction(ctx context.Context, work func(context.Context, *txn.Scope
 }
 
 // transact runs work in a new transaction, and decides that.
-func (o *operation) transact(ctx context.Context, work func(context.Context, *txn.Scope) error) error {
+func (o *operation) transact(ctx context.Context, work func(context.Context, *txn.Scope) error) (err error) {
 	if o.Origin != nil {
 		ctx = rpc.QueueAs(ctx, o.Origin)
 	}
@@ -44,6 +47,7 @@ func (o *operation) transact(ctx context.Context, work func(context.Context, *tx
 		if !returned {
 			_ = scope.Abort(outcome.ErrPanicked) // The panic goes on.
 		}
+		scope.Conclude(returned && err == nil)
 	}()
 	result := work(ctx, scope)
 	returned = true
@@ -62,7 +66,7 @@ func (o *operation) transact(ctx context.Context, work func(context.Context, *tx
 
 // nest waits for the body's writes, so that it returns the same errors as a transaction of its own would.
 func nest(ctx context.Context, outer *txn.Scope, body func(context.Context) error) error {
-	if err := txn.CheckContext(ctx); err != nil {
+	if err := txn.CheckContext(ctx, true); err != nil {
 		return err
 	}
 	scope, err := outer.Enter()
@@ -70,7 +74,10 @@ func nest(ctx context.Context, outer *txn.Scope, body func(context.Context) erro
 		return err
 	}
 	err = outcome.ErrPanicked // It is replaced if the body returns.
-	defer func() { scope.Leave(err) }()
+	defer func() {
+		scope.Leave(err)
+		scope.Conclude(err == nil)
+	}()
 	err = scope.Run(ctx, body)
 	if err == nil {
 		err = Flush(txn.With(ctx, scope))
@@ -83,7 +90,7 @@ func Flush(ctx context.Context) error {
 	s, err := enterSession(ctx, false)
 	defer s.end()
 	if err != nil || s.txn == nil {
-		return err
+		return txn.NoteError(ctx, err)
 	}
 	return s.txn.Flush(ctx)
 }
@@ -98,17 +105,21 @@ func (o *operation) getInTxn(ctx context.Context, key kv.Key) (record kv.Record,
 	return record, err
 }
 
-// updateInTxn reads the record first, unless it is likely to be absent.
+// updateInTxn reads the record first, unless it is likely to be absent. A panic of change counts only once the record is locked.
 func (o *operation) updateInTxn(ctx context.Context, d *Declaration, key string, likelyAbsent bool, change edit) error {
-	return o.txn.Do(ctx, o.writer(), d.key(key), func(op *txn.Op) (err error) {
+	err := o.txn.Do(ctx, o.writer(), d.key(key), func(op *txn.Op) (err error) {
 		var guess kv.Record
 		if !likelyAbsent {
 			if guess, err = op.Guess(); err != nil {
 				return err
 			}
 		}
-		return o.editInTxn(op, d, key, guess, false, change)
+		return o.editInTxn(op, d, key, guess, false, func(old []byte) ([]byte, error) { return guard(change, old) })
 	})
+	if p, ok := errors.AsType[*panicked](err); ok {
+		panic(p)
+	}
+	return err
 }
 
 // putInTxn returns at once. It encodes the value first, since the caller may go on to change that.
@@ -141,10 +152,18 @@ func putInTxn[T any](o *operation, d *Declaration, key string, value T) error {
 }
 
 func (o *operation) deleteInTxn(d *Declaration, key string) error {
-	if session := o.Session; len(d.indexes) > 0 {
-		return o.txn.Start(o.writer(), d.key(key), func(op *txn.Op) error { return session.editInTxn(op, d, key, kv.Record{}, true, remove) })
+	session, deletion := o.Session, kv.Write{Key: d.key(key), Always: true, Delete: true}
+	run := func(op *txn.Op) error {
+		if len(d.indexes) > 0 || op.FollowsRead() {
+			return session.editInTxn(op, d, key, kv.Record{}, true, remove)
+		}
+		_, _, err := op.Swap(deletion)
+		return err
 	}
-	return o.txn.Overwrite(o.writer(), d.key(key), nil)
+	if len(d.indexes) > 0 {
+		return o.txn.Start(o.writer(), deletion.Key, run)
+	}
+	return o.txn.StartWith(o.writer(), kv.Rider{Kind: kv.StepSwap, Write: deletion}, run)
 }
 
 // optimisticTries is how many guesses may be wrong before an edit locks its record and then reads it.
@@ -155,10 +174,15 @@ const optimisticTries = 2
 func lockAndEdit(op *txn.Op, guess kv.Record, always bool, change edit) error {
 	record, locked := guess, false
 	for try := 0; ; try++ {
-		next, err := change(valueOf(record))
-		changes := err == nil && (always || !bytes.Equal(next, valueOf(record)))
+		old := valueOf(record)
+		next, err := change(old)
+		overtaken := !op.MayReplace(old)
+		changes := err == nil && !overtaken && (always || !bytes.Equal(next, old))
 		switch {
+		case overtaken && locked:
+			return op.Overtaken()
 		case !changes && locked:
+			op.Leaves(old)
 			return err
 		case !changes, try == optimisticTries && !locked:
 			record, err = op.Lock()
@@ -166,6 +190,7 @@ func lockAndEdit(op *txn.Op, guess kv.Record, always bool, change edit) error {
 		default:
 			var won bool
 			if record, won, err = op.Swap(kv.Write{If: record.Revision, Value: next, Delete: next == nil}); won {
+				op.Leaves(next)
 				return err
 			}
 		}

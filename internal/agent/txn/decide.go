@@ -4,17 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
-// abortTimeout bounds the wait for an abort, which only frees the locks sooner.
-const abortTimeout = time.Second
-
 // Close ends the first scope of a branch, once the writes that it has started are in place.
+// A function whose context has ended may have stopped halfway, whatever it reports.
 func (s *Scope) Close() {
+	_ = s.abort(s.functionCtx.Err()) // The reason stays in the branch.
 	s.mu.Lock()
 	_ = s.usable() // This breaks a transaction whose time is up.
 	s.end()
@@ -72,9 +70,7 @@ func (s *Scope) Abort(cause error) error {
 		return broken
 	}
 	d, _ := s.Decision(false)
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(s.ctx), abortTimeout)
-	defer cancel()
-	_ = s.id.Abort(ctx, &s.store, d.Keys) // Otherwise it expires.
+	s.id.GiveUp(s.ctx, &s.store, d.Keys)
 	return broken
 }
 

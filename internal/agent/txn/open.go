@@ -17,24 +17,36 @@ import (
 // the bodies that were open when it began have returned. A body that waits for the step runs out of time, and both fail.
 //
 // Reads wait too, since the commit would not check them. So does a whole transaction, before it has any lock.
+//
+// The body may not wait for its worker. So a step that may write also waits for the body's transaction to be decided, and is refused
+// unless that has committed. It is spared that if the body was begun with Outside, by which the program has called the two independent.
 
 var (
 	errBodyTimedOut = fmt.Errorf("%w: the body of state.Atomically did not return in time, and work that uses its outer context was waiting for that; "+
 		"if the body waits for such work, give the work the body's context, or state.Outside", outcome.ErrAborted)
 	errStepTimedOut = outcome.Refused("%w", errBodyTimedOut)
+	errBodyFailed   = outcome.Refused("this work began while state.Atomically was running with the same context, and that has failed; " +
+		"if the work is a part of it, give the work the body's context, and otherwise state.Outside")
 )
 
 // An Owner is one run of a handler, method or job. Only the steps of a body's own Owner wait for it, whatever the layout.
-type Owner interface{ OpenBodies() *OpenBodies }
+type Owner interface {
+	OpenBodies() *OpenBodies
+	// ServesNoRequest reports whether it is an open function, whose context any work of its module can reach.
+	ServesNoRequest() bool
+}
 
 // OwnerKey is the context key of an Owner.
 type OwnerKey struct{}
 
-// OpenBodies lists the bodies that have not returned, oldest first. Several owners may share one.
+// OpenBodies lists the bodies whose Atomically has not returned, oldest first. Several owners may share one.
 type OpenBodies struct{ list atomic.Pointer[[]*openBody] }
 
 // OpenBodies makes o an Owner, for a context that has no other.
 func (o *OpenBodies) OpenBodies() *OpenBodies { return o }
+
+// ServesNoRequest implements Owner.
+func (*OpenBodies) ServesNoRequest() bool { return false }
 
 // NeedCheck reports false if CheckContext is sure to return nil at once.
 func (o *OpenBodies) NeedCheck() bool { return everBody.Load() && o.anyOrInBody() }
@@ -65,20 +77,33 @@ type openBody struct {
 	// refusal is for the steps that have waited. It is set before returned is closed.
 	refusal  error
 	returned chan struct{}
+	// succeeded is set before concluded is closed.
+	succeeded bool
+	concluded chan struct{}
 }
 
 func (s *Scope) open(owner Owner, from origin) *openBody {
-	b := &openBody{origin: from, owner: owner, scope: s, returned: make(chan struct{})}
+	b := &openBody{origin: from, owner: owner, scope: s, returned: make(chan struct{}), concluded: make(chan struct{})}
 	owner.OpenBodies().update(func(list []*openBody) []*openBody { return append(list, b) })
 	return b
+}
+
+// Conclude tells the steps that wait for the body of s whether its Atomically has succeeded.
+func (s *Scope) Conclude(succeeded bool) {
+	b := s.body
+	if b == nil {
+		return
+	}
+	b.succeeded = succeeded
+	close(b.concluded)
+	b.owner.OpenBodies().update(func(list []*openBody) []*openBody {
+		return slices.DeleteFunc(list, func(other *openBody) bool { return other == b })
+	})
 }
 
 // close is given the context of Atomically. A body may stop waiting for a step at that one's deadline too.
 func (b *openBody) close(ctx context.Context) {
 	defer close(b.returned)
-	b.owner.OpenBodies().update(func(list []*openBody) []*openBody {
-		return slices.DeleteFunc(list, func(other *openBody) bool { return other == b })
-	})
 	if !b.awaited.Load() {
 		return
 	}
@@ -93,7 +118,7 @@ func (b *openBody) close(ctx context.Context) {
 }
 
 // awaitBodies returns once no body that is open now has ctx as an outer context. Later bodies cannot starve it.
-func awaitBodies(ctx context.Context) error {
+func awaitBodies(ctx context.Context, mayWrite bool) error {
 	owner, ok := ctx.Value(OwnerKey{}).(Owner)
 	if !ok {
 		return nil
@@ -106,15 +131,30 @@ func awaitBodies(ctx context.Context) error {
 		}
 	}
 	for _, b := range awaited {
-		if err := b.await(ctx); err != nil {
+		if err := b.admit(ctx, mayWrite); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (b *openBody) await(ctx context.Context) error {
-	sleep.AtMost(ctx, time.Until(b.scope.deadline), b.returned)
+// admit returns nil once a step on the outer context may go on.
+func (b *openBody) admit(ctx context.Context, mayWrite bool) error {
+	if err := b.await(ctx, b.returned); err != nil {
+		return err
+	}
+	_, begunOutside := b.outer.(*outside)
+	if b.refusal != nil || !mayWrite || begunOutside && b.outer != ctx.Value(Key{}) {
+		return b.refusal
+	}
+	if err := b.await(ctx, b.concluded); err != nil || b.succeeded {
+		return err
+	}
+	return errBodyFailed
+}
+
+func (b *openBody) await(ctx context.Context, event chan struct{}) error {
+	sleep.AtMost(ctx, time.Until(b.scope.deadline), event)
 	switch err := ctx.Err(); {
 	case errors.Is(err, context.DeadlineExceeded):
 		return fmt.Errorf("%w: %w", errStepTimedOut, err)
@@ -122,8 +162,8 @@ func (b *openBody) await(ctx context.Context) error {
 		return outcome.Refused("%w", err)
 	}
 	select {
-	case <-b.returned:
-		return b.refusal
+	case <-event:
+		return nil
 	default:
 		return errStepTimedOut
 	}

@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/placewell/placewell/internal/agent/goroutine"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
 )
@@ -80,12 +81,23 @@ type Scope struct {
 	parent *Scope
 	// around is set for a body. It is the scope that the outer context is in or has left, and never changes.
 	around *Scope
+	// body is set for a body whose context has an Owner. Only its own goroutine uses the field.
+	body *openBody
 	// running counts the operations that a caller is waiting for, and the open scopes just below.
 	running int
 	wrote   bool
 	// failed is the first reason why the transaction's writes must not be applied.
 	failed          error
 	departed, ended bool
+	// gotError is set once one of the function's own calls or operations has returned an error to it.
+	gotError bool
+	// goroutine runs its function, and caller is the strand of its parent that waits for that.
+	goroutine goroutine.ID
+	caller    strand
+	// functionCtx is the context that its function was given. Only that function's goroutine uses the field.
+	functionCtx context.Context
+	// seen has the latest sightings last, and began as inherited.
+	seen, inherited []sighting
 }
 
 // Key is the context key of a *Scope, which is nil outside a transaction.
@@ -107,12 +119,19 @@ func New(ctx context.Context, store kv.Store) *Scope {
 
 func newBranch(ctx context.Context, store kv.Store, id kv.Txn, left time.Duration) *Scope {
 	b := &branch{id: id, store: queuedStore{store, ctx}, ctx: ctx, deadline: time.Now().Add(left)}
-	b.root.branch, b.carrier = b, carrier{&b.store, b}
+	b.root, b.carrier = Scope{branch: b, goroutine: goroutine.Current(), functionCtx: ctx}, carrier{&b.store, b}
 	return &b.root
 }
 
 // Slot returns the slot in which the transaction is decided.
 func (s *Scope) Slot() int { return s.id.Slot }
+
+// Wrote reports whether the function of s has written, itself or through calls.
+func (s *Scope) Wrote() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.wrote
+}
 
 // Enter returns the scope of a call or a nested body, which must Leave it.
 func (s *Scope) Enter() (*Scope, error) {
@@ -122,7 +141,9 @@ func (s *Scope) Enter() (*Scope, error) {
 		return nil, err
 	}
 	s.running++
-	return &Scope{branch: s.branch, parent: s}, nil
+	inner := &Scope{branch: s.branch, parent: s, goroutine: goroutine.Current(), caller: s.currentStrand()}
+	inner.inherit(s.sightingsFor(inner.caller))
+	return inner, nil
 }
 
 // Leave ends a scope whose call or body has returned err. There is no way to undo only
@@ -132,6 +153,8 @@ func (s *Scope) Leave(err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.parent.running--
+	s.parent.adopt(s.caller, s.news())
+	s.parent.gotError = s.parent.gotError || err != nil
 	if s.departed {
 		s.remoteCalls--
 	}
