@@ -131,17 +131,18 @@ func New(config Config) *Agent {
 		a.byID[b.Contract().ID] = &a.methods[i]
 	}
 	a.lease.init()
+	a.workload.detached.doors = map[int]moduleDoor{}
 	a.notices.Changed = config.Changed
 	a.stopping, a.stop = context.WithCancel(context.Background())
 	a.versionState.Store(newVersionState(a.stopping, config.Version))
-	a.data = txn.WatchQueues(config.Store, &a.notices)
 	a.instants = kv.ClockOf(config.Store)
+	a.data = txn.WatchQueues(&leasedStore{config.Store, a.instants, &a.lease}, &a.notices)
 	a.session = table.NewSession(table.Config{
 		Store: a.data, Version: config.Version, Gate: a.gate, Begun: beginOperation, Author: a.authorOf, TaskClock: config.TaskDriver.Clock(),
 	})
 	a.host = host.New(host.Config{
 		Modules: program.Description.Modules, Resumable: program.Description.Resumable, Draining: a.stopping,
-		Open: a.open, Started: a.startBackground, Drain: a.awaitLocalCalls, Close: a.close,
+		Open: a.open, Started: a.startBackground, Drain: a.drainReplica, Close: a.close,
 		OwnsProcess: config.Yield, PaceHeap: config.PaceHeap, Changed: config.Changed,
 	})
 	return a
@@ -195,10 +196,10 @@ func (a *Agent) Stop() {
 	a.stop()
 	a.setAssignments(control.VersionOrders{}, control.Slot{})
 	a.assignmentWorkers.Wait()
-	a.host.Stop()
 	if !a.config.Yield {
 		a.workload.detached.abandon() // The process is not the agent's own, as in a test, so they do not end with it.
 	}
+	a.host.Stop()
 	a.workload.awaitLast()
 	a.session.Close()
 	if tracer := a.config.Program.Tracer; tracer != nil {

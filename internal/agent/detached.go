@@ -15,6 +15,7 @@ import (
 
 	"github.com/placewell/placewell/internal/agent/goroutine"
 	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/cluster/control"
 )
 
 // A goroutine is detached once it makes a call or write with a context that does not end with its request, such as
@@ -23,12 +24,13 @@ import (
 //
 // Invariant: a drain either waits until such a goroutine has exited, or refuses its first step. A step is
 // admitted and the door is shut under one lock, and the door is shut only while no detached goroutine lives.
+// The process has such a door, and so has each module, for the goroutines that have the context of one of its methods or handlers.
 
 const (
 	// detachedPatience is how long a drain waits for detached goroutines. It is as long as a rollout keeps a version whole.
-	detachedPatience = 30 * time.Second
-	// A census stops the world, for about 0.6 s if there are 50,000 goroutines. So only a process that no request is waiting
-	// for takes one, and it then runs for censusEvery, or for censusRest times as long as the census took if that is more.
+	detachedPatience = control.SettleTimeout
+	// A census stops the world, for about 0.6 s if there are 50,000 goroutines. So one is taken only for a module that is
+	// about to close, and the process then runs for censusEvery, or for censusRest times as long as the census took if that is more.
 	censusEvery = 100 * time.Millisecond
 	censusRest  = 9
 	// Each time that the list has grown by mostListed, it forgets the goroutines that have made no step for forgetAfter.
@@ -36,7 +38,7 @@ const (
 	forgetAfter = 2 * detachedPatience
 )
 
-var errTooLate = outcome.Refused("this goroutine's request has ended and its process has drained, so it may not begin its work")
+var errTooLate = outcome.Refused("this goroutine's module has finished its requests and is closing, so it may not begin its work")
 
 // detachedWork is the set of a process's detached goroutines.
 type detachedWork struct {
@@ -45,14 +47,21 @@ type detachedWork struct {
 
 	mu sync.Mutex
 	// goroutines may list some that have exited.
-	goroutines map[goroutine.Serial]lastStep
+	goroutines map[detached]lastStep
 	// survivors is how many were left when it was last shortened.
 	survivors int
 	// The door is shut for the requests that ended before the look with this number.
 	shutBefore uint32
+	// doors has the modules that have ever closed.
+	doors map[int]moduleDoor
 	// giveUp is zero unless the process drains.
 	giveUp, nextCensus time.Time
 	gaveUp             bool
+}
+
+type detached struct {
+	serial goroutine.Serial
+	module int
 }
 
 // A lastStep is the latest of a goroutine and of those that it started. Own is set once it has made one itself.
@@ -63,33 +72,40 @@ type lastStep struct {
 
 // admitStep is called before each call and write whose ctx is not simply a frame. It returns a refusal, or nil.
 func (r *request) admitStep(ctx context.Context) error {
-	if r.workload == nil || r.owner.IsCurrent() && !r.over.Load() || endsWithItsFrame(ctx) {
+	if r.workload == nil {
+		return r.outlivesReplica()
+	}
+	if r.owner.IsCurrent() && !r.over.Load() || endsWithItsFrame(ctx) {
 		return nil
 	}
 	trace := goroutine.Trace(debug.Stack())
 	if isRuntimes(trace) {
 		return nil
 	}
-	d := &r.workload.detached
+	d, module := &r.workload.detached, frameOf(ctx).at.Node.Module
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	_, listed := d.goroutines[trace.Serial()]
-	if !listed && r.over.Load() && r.endedAfter.Load() < d.shutBefore {
+	_, listed := d.goroutines[detached{trace.Serial(), module}]
+	door := d.doors[module]
+	if holderOf(ctx) != 0 {
+		door = moduleDoor{} // A run of a job may write until the next has started, and the store decides that.
+	}
+	if !listed && (door.closed || r.over.Load() && r.endedAfter.Load() < max(d.shutBefore, door.shutBefore)) {
 		return errTooLate
 	}
-	d.list(trace.Serial(), trace.Parent())
+	d.list(detached{trace.Serial(), module}, detached{trace.Parent(), module})
 	return nil
 }
 
-func (d *detachedWork) list(stepping, parent goroutine.Serial) {
+func (d *detachedWork) list(stepping, parent detached) {
 	if d.goroutines == nil {
-		d.goroutines = map[goroutine.Serial]lastStep{}
+		d.goroutines = map[detached]lastStep{}
 	}
 	now := time.Now()
 	d.goroutines[stepping] = lastStep{now, true}
 	d.goroutines[parent] = lastStep{now, d.goroutines[parent].own}
 	if len(d.goroutines) > d.survivors+mostListed {
-		maps.DeleteFunc(d.goroutines, func(_ goroutine.Serial, step lastStep) bool { return now.Sub(step.at) > forgetAfter })
+		maps.DeleteFunc(d.goroutines, func(_ detached, step lastStep) bool { return now.Sub(step.at) > forgetAfter })
 		d.survivors = len(d.goroutines)
 	}
 }
@@ -137,14 +153,20 @@ func startedByRuntime(trace goroutine.Trace) bool {
 	})
 }
 
-// beginLook returns the number of a new look, and starts the drain's patience at the first.
+// beginLook returns the number of a new look.
 func (d *detachedWork) beginLook() uint32 {
+	d.deadline()
+	return d.looks.Add(1)
+}
+
+// deadline returns when the patience of the process's drain runs out. The first call starts it.
+func (d *detachedWork) deadline() time.Time {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.giveUp.IsZero() {
 		d.giveUp = time.Now().Add(detachedPatience)
 	}
-	return d.looks.Add(1)
+	return d.giveUp
 }
 
 // tryShut shuts the door for the requests that ended before a look, unless a detached goroutine lives.
@@ -154,31 +176,45 @@ func (d *detachedWork) tryShut(look uint32) bool {
 	if d.giveUp.IsZero() {
 		return false // The process serves again.
 	}
-	if len(d.goroutines) > 0 && !d.gaveUp && !time.Now().Before(d.nextCensus) {
-		d.takeCensus()
-	}
-	if len(d.goroutines) > 0 && !d.gaveUp {
+	awaited, overdue := d.awaits(func(detached) bool { return true }, d.giveUp)
+	if d.gaveUp = d.gaveUp || overdue; awaited {
 		return false
 	}
 	d.shutBefore = max(d.shutBefore, look)
 	return true
 }
 
-// takeCensus forgets the goroutines that have exited. Once patience has run out, it names one that has not.
-func (d *detachedWork) takeCensus() {
+// awaits reports whether one of the chosen goroutines may live, and is still waited for. Once that has
+// lasted until giveUp, it names the goroutine, and reports it overdue instead. The caller holds d.mu.
+func (d *detachedWork) awaits(chosen func(detached) bool, giveUp time.Time) (awaited, overdue bool) {
 	began := time.Now()
-	traces := goroutine.Traces()
-	maps.DeleteFunc(d.goroutines, func(serial goroutine.Serial, step lastStep) bool {
-		return traces[serial] == nil || !step.own && startedByRuntime(traces[serial])
-	})
-	d.survivors = len(d.goroutines)
-	d.nextCensus = nextCensus(began, time.Now(), d.giveUp)
-	if !began.Before(d.giveUp) && len(d.goroutines) > 0 {
-		d.gaveUp = true
-		example := slices.Min(slices.Collect(maps.Keys(d.goroutines)))
-		slog.Error("goroutines that outlast their requests are no longer waited for; an endless one should watch placewell.Draining",
-			"waited", detachedPatience, "goroutines", len(d.goroutines), "example", string(traces[example]))
+	if _, some := d.find(chosen); !some || d.gaveUp {
+		return false, false
 	}
+	if began.Before(d.nextCensus) && began.Before(giveUp) {
+		return true, false
+	}
+	traces := goroutine.Traces()
+	maps.DeleteFunc(d.goroutines, func(g detached, step lastStep) bool {
+		return traces[g.serial] == nil || !step.own && startedByRuntime(traces[g.serial])
+	})
+	d.survivors, d.nextCensus = len(d.goroutines), nextCensus(began, time.Now(), giveUp)
+	example, some := d.find(chosen)
+	if !some || began.Before(giveUp) {
+		return some, false
+	}
+	slog.Error("goroutines that outlast their requests are no longer waited for; an endless one should watch placewell.Draining",
+		"waited", detachedPatience, "goroutines", len(d.goroutines), "example", string(traces[example.serial]))
+	return false, true
+}
+
+func (d *detachedWork) find(chosen func(detached) bool) (_ detached, found bool) {
+	for g := range d.goroutines {
+		if chosen(g) {
+			return g, true
+		}
+	}
+	return detached{}, false
 }
 
 // nextCensus returns when a census that lasted from began to ended may be repeated. The last is due as patience runs out.

@@ -18,12 +18,12 @@ func TestAServingProcessBoundsItsListWithoutACensus(t *testing.T) {
 		// No goroutine has these serials, so a census would forget them all.
 		const parent, early, first goroutine.Serial = 1 << 40, 1<<40 + 1, 1<<40 + 2
 		var d detachedWork
-		d.list(early, parent)
+		d.list(detached{serial: early}, detached{serial: parent})
 		time.Sleep(forgetAfter + time.Second)
 		for serial := range goroutine.Serial(mostListed) {
-			d.list(first+serial, parent)
+			d.list(detached{serial: first + serial}, detached{serial: parent})
 		}
-		if _, listed := d.goroutines[early]; listed || len(d.goroutines) != mostListed+1 {
+		if _, listed := d.goroutines[detached{serial: early}]; listed || len(d.goroutines) != mostListed+1 {
 			t.Errorf("%d are listed, want the %d recent ones and their parent", len(d.goroutines), mostListed)
 		}
 	})

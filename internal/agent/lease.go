@@ -28,14 +28,18 @@ type leaseTerm struct {
 	// ctx is done when the term is over, and next is closed when another begins.
 	ctx  *lifetime.Context
 	next chan struct{}
+	of   *processLease
 }
 
-func newLeaseTerm() *leaseTerm {
-	return &leaseTerm{ctx: new(lifetime.Context), next: make(chan struct{})}
+func (l *processLease) newTerm() *leaseTerm {
+	return &leaseTerm{ctx: new(lifetime.Context), next: make(chan struct{}), of: l}
 }
+
+// Lapsed implements kv.Lease.
+func (t *leaseTerm) Lapsed() bool { return !t.of.valid() || t.ctx.Err() != nil }
 
 func (l *processLease) init() {
-	t := newLeaseTerm()
+	t := l.newTerm()
 	t.ctx.Cancel()
 	l.term.Store(t)
 	l.timer = time.AfterFunc(time.Hour, l.expire)
@@ -50,7 +54,7 @@ func (a *Agent) Lease(until clock.Time) {
 	l.check() // a renewal must not hide a lapse that a pause kept the timer from seeing
 	if old := l.term.Load(); old.ctx.Err() != nil && clock.Now() < until {
 		defer close(old.next)
-		l.term.Store(newLeaseTerm())
+		l.term.Store(l.newTerm())
 	}
 	l.until.Store(int64(until))
 	l.check()

@@ -46,7 +46,7 @@ type Config struct {
 	Open func(ctx context.Context, module int, r *Replica) error
 	// Started is told when a replica takes calls, and must not block. Close is told when it has drained.
 	Started, Close func(module int, r *Replica)
-	// Drain, if set, waits for the calls that did not Enter a replica, once
+	// Drain, if set, waits for the work that did not Enter a replica, once
 	// Host.Replica no longer returns it.
 	Drain func(module int)
 	// OwnsProcess lets the host change the settings of Go's runtime, such as GOMAXPROCS.
@@ -304,6 +304,7 @@ func (h *Host) live(wanted context.Context, index int, measure bool) error {
 	defer end()
 	r := newReplica(h.config.Draining)
 	defer r.stop()
+	defer r.noteClosed()
 	h.mu.Lock()
 	h.modules[index].ending = r.Ending
 	var heap int64

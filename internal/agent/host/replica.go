@@ -18,6 +18,9 @@ type Replica struct {
 	// more calls, or its version is draining.
 	Ending context.Context
 	stop   context.CancelFunc
+	// Closed is done once the replica has closed, or has failed to open.
+	Closed     context.Context
+	noteClosed context.CancelFunc
 
 	// calls counts the calls under way, plus closed once no more may enter.
 	calls   atomic.Int64
@@ -30,6 +33,7 @@ const closed = math.MinInt64
 func newReplica(draining context.Context) *Replica {
 	r := &Replica{drained: make(chan struct{})}
 	r.Ending, r.stop = context.WithCancel(draining)
+	r.Closed, r.noteClosed = context.WithCancel(context.Background())
 	return r
 }
 

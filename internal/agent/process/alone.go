@@ -47,6 +47,11 @@ func serveAlone(ctx context.Context, program *decl.Program) error {
 		return err
 	case <-ctx.Done():
 		box.Drain()
-		return server.Shutdown(context.Background())
+		err := server.Shutdown(context.Background())
+		for _, a := range box.Agents {
+			a.AwaitAttempts()
+			a.Settle()
+		}
+		return err
 	}
 }

@@ -307,7 +307,7 @@ func (m *member) sendProfile() {
 	}
 }
 
-// stop lets the calls under way finish, with every module still there for them to
+// stop lets the calls under way finish, and the work that they leave behind, with every module still there for them to
 // call, and then closes the modules. The node bounds the whole by the longest route
 // timeout, which may be a day, so the closing has a limit of its own.
 func (m *member) stop() error {
@@ -317,6 +317,7 @@ func (m *member) stop() error {
 	<-unlessLeaked(sick, m.watchdog.OnlyLeakedCalls, func() {
 		_ = m.server.Shutdown(context.Background()) // it fails only if its ctx ends
 		m.agent.AwaitAttempts()
+		m.agent.Settle()
 	})
 	closed := unlessLeaked(sick, m.watchdog.OnlyLeakyModules, func() {
 		m.sendProfile()

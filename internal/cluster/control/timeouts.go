@@ -2,8 +2,11 @@ package control
 
 import "time"
 
+// SettleTimeout is how long modules stay open for the work that has outlasted their requests.
+const SettleTimeout = 30 * time.Second
+
 // CloseTimeout is how long a stopping process has to end its background work and close
-// its modules. It is counted from when the calls that it had accepted are over.
+// its modules. It is counted from when the calls that it had accepted are over, and the work that they left.
 const CloseTimeout = 90 * time.Second
 
 // LongestTimeout returns the longest that any of the program's requests may last, or an attempt at one of its tasks.

@@ -33,8 +33,8 @@ const (
 	// peerPatience is how long a process waits for its module's other replicas to start.
 	peerPatience = time.Minute
 	// A process exits as soon as it has finished its requests. It has as long as their
-	// timeouts allow, and then closeTime to close its modules.
-	closeTime = 10 * time.Second
+	// timeouts allow, and then closeTime to close its modules, as when it stops for any other reason.
+	closeTime = control.SettleTimeout + control.CloseTimeout
 )
 
 // Process is a process on a machine that is up.

@@ -58,7 +58,7 @@ type Supervisor struct {
 	config  Config
 	running sync.WaitGroup
 	meter   func() time.Duration
-	// These are control.CloseTimeout and readHostMemory, except in tests.
+	// closeTimeout is the time that a process has to settle and close. Tests change it, and hostMemory.
 	closeTimeout time.Duration
 	hostMemory   func() (hostMemory, error)
 	// usesIdleClass is set if background processes may be put in that class of the kernel's scheduler.
@@ -121,7 +121,7 @@ type version struct {
 // New returns a supervisor with no orders.
 func New(config Config) *Supervisor {
 	s := &Supervisor{
-		config: config, closeTimeout: control.CloseTimeout, hostMemory: readHostMemory, changed: make(chan struct{}, 1),
+		config: config, closeTimeout: control.SettleTimeout + control.CloseTimeout, hostMemory: readHostMemory, changed: make(chan struct{}, 1),
 		versions: map[control.Version]*version{}, profiles: map[control.Version]*control.Profile{},
 		usesIdleClass: canLeaveIdle(),
 	}

@@ -58,6 +58,8 @@ type Write struct {
 	Version uint64
 	// Holder, if set, is a random number that names the run of a job to which the write belongs. It needs a Permit.
 	Holder uint64
+	// Lease, if set, is the writer's. No copy of the write is sent once that has lapsed.
+	Lease  Lease
 	Expiry Expiry
 	// Work is about how long a writer with Queue will compute before it is back. Its turn is the longer for that.
 	Work time.Duration
@@ -68,6 +70,12 @@ type Write struct {
 	Queue bool
 	// Guess lets a loser be answered sooner, with a Record that is Guessed.
 	Guess bool
+}
+
+// A Lease is an unbroken time in which a writer may write.
+type Lease interface {
+	// Lapsed reports whether that time is over. It goes by the clock, since a timer is late after a pause.
+	Lapsed() bool
 }
 
 // Expiry limits how long a record is kept. The zero value keeps it for ever.

@@ -16,6 +16,7 @@ var (
 	errRemoved   = errors.New("it has been removed")
 	errReplaced  = errors.New("it was replaced while the write was in doubt")
 	errForgotten = errors.New("it no longer remembers whether it applied the write")
+	errLapsed    = errors.New("the writer's lease ended before it had an answer")
 	// errOutdated ends the path from which the ticket had its date.
 	errOutdated = outcome.Refused("the write is older than the shard's memory of writes")
 )
@@ -114,6 +115,8 @@ func (o *operation) try() (_ Answer, decided bool, _ error) {
 		return Answer{}, false, o.giveUp(err)
 	case o.Try > 0 && l.history.breaks.Load() != o.breaks:
 		return Answer{}, false, o.giveUp(errReplaced)
+	case o.Lease != nil && o.Lease.Lapsed():
+		return Answer{}, false, o.giveUp(errLapsed)
 	}
 	answer, err := o.send(p)
 	l.noteOutcome(o.ctx, p, err)

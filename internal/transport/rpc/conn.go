@@ -108,6 +108,12 @@ func (c *Conn) Err() error {
 // Close ends the connection and the calls that are under way.
 func (c *Conn) Close() error {
 	c.refuseNew(net.ErrClosed)
+	c.mu.Lock()
+	unanswered := c.liveness.running
+	c.mu.Unlock()
+	if unanswered {
+		c.out.socket.reset()
+	}
 	c.out.socket.Close()
 	<-c.done
 	return nil

@@ -119,7 +119,8 @@ func (s *socket) Close() error {
 	return s.Conn.Close()
 }
 
-// reset is Close for a connection on which neither end awaits anything. It takes one packet instead of three or four.
+// reset is Close that drops whatever is unsent. After an ordinary close the kernel goes on sending that for
+// minutes, so a call that was given up would run once a partition had healed. It also takes fewer packets.
 func (s *socket) reset() {
 	if s.raw != nil {
 		_ = s.raw.Control(func(fd uintptr) {

@@ -142,7 +142,7 @@ func (c *Conn) tick() {
 	}
 	if giveUp {
 		c.refuseNew(errSilent)
-		c.out.socket.Close()
+		c.out.socket.reset()
 	}
 }
 

@@ -1,0 +1,71 @@
+package agent
+
+import (
+	"context"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/outcome"
+)
+
+// Invariant: whatever ends a replica, its Close comes after its calls, its background work and its detached goroutines.
+
+// A moduleDoor refuses the first step of a goroutine that has come too late for its module's replica.
+type moduleDoor struct {
+	// closed is set until the module opens again. After that, shutBefore is as in detachedWork.
+	closed     bool
+	shutBefore uint32
+}
+
+// drainReplica returns once a module whose replica is withdrawn may close.
+func (a *Agent) drainReplica(module int) {
+	a.awaitLocalCalls(module)
+	d := &a.workload.detached
+	look, giveUp := d.looks.Add(1), time.Now().Add(detachedPatience)
+	for shut := false; !shut; shut = d.tryShutModule(module, look, giveUp) {
+		time.Sleep(quietFor)
+	}
+}
+
+func (d *detachedWork) tryShutModule(module int, look uint32, giveUp time.Time) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !d.giveUp.IsZero() && d.giveUp.Before(giveUp) {
+		giveUp = d.giveUp // The whole process has been waiting for longer.
+	}
+	if awaited, _ := d.awaits(func(g detached) bool { return g.module == module }, giveUp); awaited {
+		return false
+	}
+	d.doors[module] = moduleDoor{closed: true, shutBefore: look}
+	return true
+}
+
+func (d *detachedWork) openModule(module int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.doors[module] = moduleDoor{shutBefore: d.doors[module].shutBefore}
+}
+
+// Settle waits, with every module open, for the work that has outlasted the process's requests. It is for after Drain.
+func (a *Agent) Settle() {
+	ctx, cancel := context.WithDeadline(context.Background(), a.workload.detached.deadline())
+	defer cancel()
+	a.workload.awaitQuiet(ctx)
+}
+
+// A replicaLife is the context that the host gives to an open function. It ends as Close begins.
+type replicaLife struct {
+	context.Context
+	// closed is done once Close has returned, and limited is set if the module has MaxReplicas.
+	closed  context.Context
+	limited bool
+}
+
+var errReplicaClosed = outcome.Refused("this replica has closed, and its module has MaxReplicas, so another may have taken its place")
+
+// outlivesReplica refuses the work of a goroutine that a limited module has left behind.
+func (r *request) outlivesReplica() error {
+	if life, ok := r.origin.(*replicaLife); ok && life.limited && life.closed.Err() != nil {
+		return errReplicaClosed
+	}
+	return nil
+}
