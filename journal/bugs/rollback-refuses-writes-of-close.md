@@ -1,14 +1,9 @@
-# The writes of a slow `Close` were refused
+# A quick rollback refused the writes of a module that was closing
 
-- **Found by:** a model testing calls.
-- **How it showed:** A drained machine's `Close` lost 188 of 300 writes when a deploy was rolled back meanwhile. In every rollout, `Close` also lost
-  its writes after about 10 s of its 90.
-- **Cause:** A stopping process was not given the number of the rollback that adopted it. And the old version's lease ended one lease after it was
-  told to exit, whether or not it had.
-- **Fix:** A stopping process takes the new number and policy for its writes. The old version stays leased and unfenced until every leased machine has
-  closed its modules, or their 90 s are over.
-- **Cost:** `deploy` and `rollback` wait for a slow `Close`, up to 100 s instead of 12 s. A build that was judged bad is still given one lease.
-- **The case:** It gives no verdict as it stands, since its module is not `Resumable` and so closes everywhere at the deploy.
-- **Test:** `TestAProcessThatIsAdoptedAsItStopsWritesUnderItsNewNumber` and `TestBlueMayWriteUntilItHasClosedAndNeverAfterTheRollout`.
-- **Checked by** a model that wrote none of the fix. The case is outdated. A copy with `Resumable` passes but shows little, since its deploy now waits for `Close` before the
-  rollback begins. No test had a real process take its new number. `TestADrainedMachinesCloseWritesThroughADeployAndItsRollback` does, and failed 3 runs of 3 without that.
+- **Found by:** a model testing leases and placement.
+- **How it showed:** A module stored its buffer in `Close`, which took 4 s on one machine of three. A bad build was rolled back meanwhile, and 17 of 100 acknowledged events were stored.
+- **Cause:** An adoption ends the old version's right to write. It went ahead by the rule for a cut, which does not wait for the last few machines.
+- **Fix:** An adoption waits for what the store's fence waits for: every leased machine has said that its modules have closed. If that takes too long, the rollback starts new processes, and the old ones keep their 90 s.
+- **Not taken:** Letting the closing module write under the rollback's number would also let a machine that was away for an hour do so.
+- **Cost:** One slow `Close` delays a rollback by up to 5 s, and then by a fresh start.
+- **Tests:** `TestARollbackAdoptsAStandbyOnlyOnceEveryModuleHasClosed` and `TestARollbackStartsBesideAStandbyThatGoesOnClosing`.

@@ -27,7 +27,7 @@ const (
 	tellTime = 2 * time.Second
 	// settleTime is the longest that blue is kept whole for work that has outlasted its requests.
 	// What still runs then has the time to close in, but can no longer call other processes.
-	settleTime = 30 * time.Second
+	settleTime = control.SettleTimeout
 	// adoptionPatience is how long a rollback waits for blue to be fit to serve, before
 	// it starts the build afresh.
 	adoptionPatience = 10 * time.Second
@@ -83,6 +83,16 @@ func (s *State) Opening(v Staged) (wake control.Version, within time.Duration) {
 		return 0, s.OpenWithin(r)
 	}
 	return 0, 0
+}
+
+// stillClosing says why a standby cannot be adopted yet, or returns "". An adoption ends the right
+// of blue's modules to write, so unlike a cut it waits for the very last machine that has a lease.
+func (d *Driver) stillClosing(now clock.Time, facts Facts) string {
+	if !d.state.Standby || !facts.Blue.Reopens || facts.StoreFloor > d.state.Blue.Version {
+		return ""
+	}
+	action, _ := d.awaitClose(now)
+	return action.Waiting
 }
 
 // adopts reports whether the active rollout should take over blue's processes.
@@ -146,8 +156,7 @@ func (d *Driver) draining(now clock.Time, wall time.Time, facts Facts) Action {
 		d.settling, d.settlingSince = s.Blue.Version, now
 		d.Leases.AskAgain()
 	}
-	// A rollback does not wait, since the work may hang, and its standby reopens only after this.
-	awaited := s.Blue.Build.Origin != 0 && s.Adopting().Version == 0 && now.Sub(d.settlingSince) < settleTime
+	awaited := s.Blue.Build.Origin != 0 && now.Sub(d.settlingSince) < settleTime
 	if awaited && d.Leases.Stirred() && len(d.Leases.Working(now, s.Blue.Version)) == 0 {
 		d.Leases.AskAgain()
 	}

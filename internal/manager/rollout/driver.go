@@ -166,6 +166,7 @@ func (d *Driver) Step(now clock.Time, wall time.Time, facts Facts) Action {
 	if r.Unjudged() {
 		facts.Judging = cmp.Or(facts.Judging, "judging")
 	}
+	facts.Blue.Waiting = cmp.Or(d.stillClosing(now, facts), facts.Blue.Waiting)
 	if d.adopts(now, facts.Blue) {
 		return d.adopting(now, wall, r, facts.Blue)
 	}
