@@ -14,7 +14,6 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/cluster/notice"
-	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/manager/planner"
 	"github.com/placewell/placewell/internal/manager/readiness"
@@ -203,7 +202,7 @@ func (p *placer) step() time.Duration {
 		Frozen: controls.Frozen || p.release.Version < rollouts.Serving.Version, Rollout: heldByRollout(rollouts, p.release.Version, snapshot.Nodes),
 		Apart: controls.Apart, Lease: lease.Stretch(rollouts.Lease), Silent: silences(p.release, snapshot), Rest: rest,
 	}
-	machines := placeable(p.release, snapshot, controls, r.evacuation.Load().Withheld)
+	machines := placeable(p.release, p.release.Version <= rollouts.Serving.Version, snapshot, controls, r.evacuation.Load().Withheld)
 	var plan control.Plan
 	var changed bool
 	if !p.survive(func() { plan, changed = p.planner.Step(clock.Now(), machines, asked) }) {
@@ -273,49 +272,4 @@ func (p *placer) log(state *planner.State) error {
 	}
 	r.mu.Unlock()
 	return r.commit(writes...)
-}
-
-// placeable returns the machines on which a version can be placed.
-func placeable(release *control.Release, snapshot fleet.Snapshot, controls *admin.Controls, withheld map[string]float64) []planner.Machine {
-	machines := make([]planner.Machine, 0, len(snapshot.Nodes))
-	for _, n := range snapshot.Nodes {
-		if status := n.Of(release); n.Up && status.Problem == "" && plausible(release, status) {
-			machines = append(machines, planner.Machine{
-				Machine: n.Machine, Processes: status.Processes, Draining: emptying(n, controls), Slowed: n.Slowed || n.Overloaded,
-				Withheld: withheld[n.Machine.Zone] > 0,
-			})
-		}
-	}
-	return machines
-}
-
-// silences returns how long each machine that is down has been silent, unless it left with no process running.
-func silences(release *control.Release, snapshot fleet.Snapshot) map[string]time.Duration {
-	silent := map[string]time.Duration{}
-	for _, n := range snapshot.Nodes {
-		if !n.Up && (!n.Leaving || len(n.Of(release).Processes) > 0) {
-			silent[n.Machine.Name] = n.Unheard
-		}
-	}
-	return silent
-}
-
-// emptying reports whether a machine is to run no modules.
-func emptying(n fleet.Node, controls *admin.Controls) bool {
-	return n.Leaving || n.Shunned || controls.Drains(n.Machine.Name, n.Machine.Zone)
-}
-
-// hasRefuge reports whether some machine can take the modules of those that are emptying.
-func hasRefuge(nodes []fleet.Node, controls *admin.Controls) bool {
-	return slices.ContainsFunc(nodes, func(n fleet.Node) bool { return n.Up && !emptying(n, controls) })
-}
-
-// plausible reports whether a status, which the user's code helped to write,
-// names only modules that exist.
-func plausible(release *control.Release, status control.VersionStatus) bool {
-	unknown := func(module int) bool { return module < 0 || module >= len(release.Program.Modules) }
-	return !slices.ContainsFunc(status.Processes, func(process control.ProcessStatus) bool {
-		return slices.ContainsFunc(process.Busy, unknown) ||
-			slices.ContainsFunc(process.Running, func(s control.ModuleStatus) bool { return unknown(s.Module) })
-	})
 }

@@ -178,7 +178,7 @@ func (r *leaderState) tryPlacing(ctx context.Context, build *control.Release) (i
 		blue.ask(func(plan *planner.Planner) { from = plan.State() })
 	}
 	controls, trial := r.controls.Load(), planner.New(build, from)
-	machines := placeable(build, snapshot, controls, nil)
+	machines := placeable(build, false, snapshot, controls, nil)
 	plan, err := trial.Rehearse(clock.Now(), machines, planner.Controls{Frozen: true, Apart: controls.Apart})
 	return len(plan.Slots), err
 }
