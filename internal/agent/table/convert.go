@@ -47,7 +47,12 @@ func (d *Declaration) open(record []byte, use schema.Use, whole bool) (stored, e
 				erased = append(erased, e.Path)
 			}
 		}
-		value, err := d.forms[place].decodeWithout(f.data, erased, whole && place == 0)
+		data, err := withoutErased(f.data, erased, use.Nestings[d.forms[place].Number])
+		if err != nil {
+			return stored{}, err
+		}
+		value, err := d.forms[place].decodeWithout(data, erased, whole && place == 0)
+		value.stripped = value.stripped || len(data) < len(f.data)
 		return stored{f, place, value}, err
 	}
 	return stored{}, ErrUnknownSchema

@@ -74,7 +74,7 @@ func Declare(name string, t reflect.Type, options Options) *Declaration {
 
 // declare is Declare for a table whose space has a prefix.
 func declare(prefix, name string, t reflect.Type, options Options) *Declaration {
-	d := &Declaration{schema: schema.Table{Name: prefix + name, Writable: 1}}
+	d := &Declaration{schema: schema.Table{Name: prefix + name, Writable: 1, ErasesCarried: true}}
 	if !validName.MatchString(name) {
 		d.err = errBadName
 	} else {

@@ -119,6 +119,9 @@ func (c *Catalog) checkFields(t Table, consent Consent) error {
 		if err := c.Histories[t.Name].checkFields(t.Name, f, serving, c.fields(t.Name, f.Number), converts, consent); err != nil {
 			return err
 		}
+		if err := c.checkErases(t, f, use); err != nil {
+			return err
+		}
 	}
 	return nil
 }

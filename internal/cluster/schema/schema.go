@@ -62,6 +62,8 @@ type Table struct {
 	KeepFor time.Duration `cbor:",omitempty" json:",omitempty"`
 	// Indexes has the definition of each, sorted.
 	Indexes []string `cbor:",omitempty" json:",omitempty"`
+	// ErasesCarried says that its library follows Use.Nestings, which that of v0.7.0 does not.
+	ErasesCarried bool `cbor:",omitempty" json:",omitempty"`
 }
 
 // Policy tells the processes of one version how to use the tables.

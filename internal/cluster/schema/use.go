@@ -15,6 +15,8 @@ type Use struct {
 	// Numbers and Erasures are as in History.
 	Numbers  map[ID]uint64 `cbor:",omitempty"`
 	Erasures []Erasure     `cbor:",omitempty"`
+	// Nestings is by the number of a schema. It has those in which an erased field may lie within one that the version lacks.
+	Nestings map[uint64]Nesting `cbor:",omitempty"`
 	// Since is a version from which on all have written alike. So one's sweep may go on where another's stopped.
 	Since uint64 `cbor:",omitempty"`
 	// Indexes has the epoch of each index that it declares. Ends has those that it must end before it writes.
@@ -80,7 +82,7 @@ func (c *Catalog) use(t Table, consent Consent) Use {
 	use, ok := c.inherit(t, consent)
 	if !ok {
 		use = c.choose(t, choices)
-		use.Erasures = erasures
+		use.Erasures, use.Nestings = erasures, c.nestings(t, erasures)
 	}
 	use.Numbers = h.Numbers
 	return use
