@@ -68,6 +68,14 @@ func (w *exitWatcher) pass() time.Duration {
 				version)
 		}
 	}
+	for _, l := range formerListings(*w.inventory.listings.Load(), snapshot) {
+		if !l.Left {
+			exited = false
+			silent[notice.Subject{Kind: "old_version_may_run", Machine: l.Former}] = fmt.Sprintf(
+				"An earlier machine of this name, at %s, may still run a version before %d, so OlderVersionsGone stays false. "+
+					"If every such machine is switched off for good, run `placewell remove`, which spares the one that is up.", l.Address, version)
+		}
+	}
 	if !exited {
 		return idlePollEvery
 	}

@@ -26,11 +26,13 @@ const listingKeys = records.Family[listing]("machine")
 type listing struct {
 	Name, Address, Gateway, Zone, Platform string
 	Incarnation                            control.Incarnation
-	Boot                                   string `cbor:",omitempty"`
+	Boot, Home                             string `cbor:",omitempty"`
 	// Left says that nothing runs there: it was removed, or was Empty when it stopped or went down while drained.
 	Left bool
 	// Empty says that its last word was that it had no process.
 	Empty bool `cbor:",omitempty"`
+	// Former is the name that it had until another machine took that. Its Name is then made up.
+	Former string `cbor:",omitempty"`
 }
 
 func listingNumber(name string) uint64 {
@@ -68,15 +70,22 @@ func (c *machineInventory) update(removed []string) error {
 	defer c.writing.Unlock()
 	r, before := c.leaderState, *c.listings.Load()
 	after, up := maps.Clone(before), map[uint64]bool{}
-	for _, n := range r.fleet.Snapshot().Nodes {
+	snapshot := r.fleet.Snapshot()
+	maps.Copy(after, formerListings(before, snapshot))
+	for _, n := range snapshot.Nodes {
 		m, number := n.Machine, listingNumber(n.Machine.Name)
 		up[number] = n.Up
 		// A machine that has not spoken to this leader has only its name.
 		if old, listed := after[number]; m.Incarnation != 0 || !listed {
-			left := n.Leaving && n.Empty() || !n.Up && old.Left
-			after[number] = listing{m.Name, m.Address, m.Gateway, m.Zone, m.Platform, m.Incarnation, m.Boot, left, m.Incarnation != 0 && n.Empty()}
+			left := n.Leaving && n.Empty() || !n.Up && old.Left && old.Incarnation == m.Incarnation
+			after[number] = listing{
+				Name: m.Name, Address: m.Address, Gateway: m.Gateway, Zone: m.Zone, Platform: m.Platform,
+				Incarnation: m.Incarnation, Boot: m.Boot, Home: m.Home, Left: left, Empty: m.Incarnation != 0 && n.Empty(),
+			}
 		}
 	}
+	// A name whose present machine is up stands only for its former ones. Revoking it would end the present one too.
+	removed = slices.DeleteFunc(slices.Clone(removed), func(name string) bool { return forgetFormer(after, name) && up[listingNumber(name)] })
 	var subjects []pki.Subject
 	for _, name := range removed {
 		subjects = append(subjects, pki.Named(pki.Node, name))
@@ -100,14 +109,15 @@ func (c *machineInventory) update(removed []string) error {
 			writes = append(writes, listingKeys.Key(number).Set(l))
 		}
 	}
-	for _, name := range gone {
-		writes = append(writes, listingKeys.Key(listingNumber(name)).Delete())
+	for number := range before {
+		if _, stays := after[number]; !stays {
+			writes = append(writes, listingKeys.Key(number).Delete())
+		}
 	}
-	if len(writes) == 0 {
-		return nil
-	}
-	if err := r.commit(writes...); err != nil {
-		return err
+	if len(writes) > 0 {
+		if err := r.commit(writes...); err != nil {
+			return err
+		}
 	}
 	r.fleet.Forget(gone)
 	c.listings.Store(&after)
@@ -118,7 +128,7 @@ func (c *machineInventory) update(removed []string) error {
 // again. Until the roster has let one go, a new leader would list it, and needs to know that it left.
 func (c *machineInventory) retire(listings map[uint64]listing, up map[uint64]bool, removed []string) (gone []string) {
 	r, now := c.leaderState, clock.Now()
-	drained := r.controls.Load().Drained
+	controls := r.controls.Load()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for number, l := range listings {
@@ -126,7 +136,7 @@ func (c *machineInventory) retire(listings map[uint64]listing, up map[uint64]boo
 		if isUp {
 			continue
 		}
-		_, isDrained := slices.BinarySearch(drained, l.Name)
+		isDrained := controls.Drains(l.Name, l.Zone)
 		l.Left = l.Left || slices.Contains(removed, l.Name) || isDrained && l.Empty && !r.driver.Leases.Leased(now, l.Incarnation)
 		listings[number] = l
 		if l.Left && !r.driver.Leases.Enrolled(l.Incarnation) || !recent && len(listings) > fleet.MaxMachines {
@@ -152,7 +162,7 @@ func (c *machineInventory) machines(snapshot fleet.Snapshot) (nodes []fleet.Node
 		}
 	}
 	for _, l := range unseen {
-		if !l.Left {
+		if !l.Left && l.Former == "" {
 			nodes = append(nodes, fleet.Node{Status: &control.Status{Machine: control.Machine{
 				Name: l.Name, Address: l.Address, Gateway: l.Gateway, Zone: l.Zone, Platform: l.Platform, Incarnation: l.Incarnation,
 			}}})

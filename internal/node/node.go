@@ -122,6 +122,9 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer locks.Close()
+	if config.Machine.Home, err = readHome(config.Member.Dir); err != nil {
+		return err
+	}
 	datagrams := datagram.ListenBeside(config.Members)
 	defer datagrams.Close()
 	n := &node{

@@ -16,6 +16,7 @@ func (p *Program) CheckAgainst(deployed *Program) error {
 		same bool
 	}{
 		{"modules, methods or routes", sameList(p.Modules, deployed.Modules) && sameList(p.Methods, deployed.Methods) && sameList(p.Routes, deployed.Routes)},
+		{"resumable modules", slices.Equal(p.Resumable, deployed.Resumable)},
 		{"tables or schemas", slices.EqualFunc(p.Tables, deployed.Tables, schema.Table.Equal)},
 		{"headers of callers, credentials or attempts", p.CallerHeader == deployed.CallerHeader &&
 			slices.Equal(p.CredentialHeaders, deployed.CredentialHeaders) && slices.Equal(p.AttemptHeaders, deployed.AttemptHeaders)},

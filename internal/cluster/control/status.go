@@ -26,6 +26,8 @@ type Machine struct {
 	ModuleMemory int64
 	// Boot identifies the present run of its kernel, or is empty.
 	Boot string `cbor:",omitempty"`
+	// Home identifies the node's directory. A node of release.Previous gives none.
+	Home string `cbor:",omitempty"`
 	// Release is the release of Placewell that the node runs.
 	Release release.Number
 	// KeepKeys is how long its gateway keeps idempotency keys. It is 0 for the default.
