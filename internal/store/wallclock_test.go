@@ -3,11 +3,18 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/knownbug"
 )
+
+func firstOf(shards ...[]string) kv.Settings {
+	return kv.Settings{Map: &kv.Map{Shards: shards}, Format: kv.RowFormat}
+}
 
 func TestOneWrongClockIsOutvoted(t *testing.T) {
 	t.Parallel()
@@ -20,13 +27,61 @@ func TestOneWrongClockIsOutvoted(t *testing.T) {
 	}
 	for _, servers := range [][]string{{"ahead", "a", "b"}, {"behind", "a", "b"}, {"ahead", "a", "down"}} {
 		var w wallClock
-		w.ask(t.Context(), servers, read)
-		if got := w.now(t.Context(), nil, kv.Settings{}); time.Since(got.Time()).Abs() > time.Hour {
+		<-w.ask(t.Context(), read, firstOf(servers), true)
+		if got := w.read(); time.Until(got.Time()) > time.Hour {
 			t.Errorf("%v agree on %v", servers, got)
 		}
+		must.Eventually(t, "the last answer has set the clock right", func() bool { return time.Since(w.read().Time()).Abs() < time.Hour })
 	}
 	var w wallClock
-	if w.ask(t.Context(), []string{"ahead", "down", "down"}, read) || w.now(t.Context(), nil, kv.Settings{}) != 0 {
+	<-w.ask(t.Context(), read, firstOf([]string{"ahead", "down", "down"}), true)
+	if w.read() != 0 {
 		t.Error("a minority set the clock")
 	}
+}
+
+// clocks reads those of servers that are named by how far they are ahead. Each answer takes a while to come back.
+func clocks(_ context.Context, server string) (kv.Instant, error) {
+	ahead, err := time.ParseDuration(server)
+	defer time.Sleep(20 * time.Millisecond)
+	return kv.InstantOf(time.Now().Add(ahead)), err
+}
+
+// dates reports whether a shard that is backed up dates its next commit no earlier than a clock which is some way ahead.
+func (w *wallClock) dates(t *testing.T, settings kv.Settings, ahead time.Duration) bool {
+	const rounding = 5 * time.Microsecond
+	sent := time.Now().Add(ahead - rounding)
+	w.keep(t.Context(), clocks, settings, func() bool { return true })
+	return instantAt(w.dating.Load()) >= kv.InstantOf(sent)
+}
+
+func TestNoCommitIsDatedBeforeItsRequest(t *testing.T) {
+	t.Parallel()
+	for _, shards := range [][][]string{{{"0s", "0m", "0h"}}, {{"0s", "0m", "down"}}, {{"0s"}, {"down"}}} {
+		if !new(wallClock).dates(t, firstOf(shards...), 0) {
+			t.Errorf("with the servers %v, the first commit is dated too early", shards)
+		}
+	}
+}
+
+func TestShardsDateCommitsByTheClockThatIsFurthestAhead(t *testing.T) {
+	t.Parallel()
+	w, settings := new(wallClock), firstOf([]string{"0s", "0m", "0h"}, []string{"1h", "60m", "9000h"})
+	must.Eventually(t, "the other shard's clock is followed", func() bool { return w.dates(t, settings, 59*time.Minute) })
+	if w.dates(t, settings, 2*time.Hour) || time.Until(w.read().Time()) > time.Minute {
+		t.Errorf("commits are dated %v, and records expire by %v", instantAt(w.dating.Load()), w.read())
+	}
+}
+
+func TestShardsThatAreCutApartOrderTheirCommits(t *testing.T) {
+	t.Parallel()
+	fast, slow := new(wallClock), new(wallClock)
+	fast.dates(t, firstOf([]string{"1h", "60m", "3600s"}), 0)
+	earlier := instantAt(fast.dating.Load())
+	slow.dates(t, firstOf([]string{"0s", "0m", "0h"}, []string{"cut", "off", "too"}), 0)
+	var wrong error
+	if later := instantAt(slow.dating.Load()); later < earlier {
+		wrong = fmt.Errorf("a commit is dated %v, before an earlier one of %v", later, earlier)
+	}
+	knownbug.Expect(t, "restore-reorders-requests", wrong)
 }
