@@ -28,8 +28,12 @@ const (
 	secretKeyEnv = "PLACEWELL_S3_SECRET_KEY"
 )
 
-// firstBaseWithin is how long `backup start` waits for the backup to be whole.
-const firstBaseWithin = 15 * time.Second
+const (
+	// firstBaseWithin is how long `backup start` waits for the backup to be whole.
+	firstBaseWithin = 15 * time.Second
+	// problemLasts is how long a problem must last to fail it, which gives the shards a second try.
+	problemLasts = 3 * time.Second
+)
 
 const targetHelp = `TARGET is a directory that this host and every store server have mounted at the same path, or an
 S3-compatible bucket, as https://HOST/BUCKET/PREFIX?region=REGION. A bucket's keys are read from
@@ -76,7 +80,14 @@ func startBackupCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := opened.Claim(ctx, o.Dialer.Credential.Cluster()); err != nil {
+		store, err := o.store(ctx)
+		if err == nil {
+			err = store.RequireEmbedded(ctx, store.Map()) // A server of an earlier release could not read the label.
+		}
+		if err != nil {
+			return err
+		}
+		if err := opened.Claim(ctx, archive.Owner{Cluster: o.Dialer.Credential.Cluster(), Store: store.Map().Store()}); err != nil {
 			return err
 		}
 		if err := o.PlanBackup(ctx, kv.BackupPlan{Target: target, Retention: *retention}); err != nil {
@@ -88,15 +99,19 @@ func startBackupCommand() *cobra.Command {
 
 // awaitBackup gives the shards a while to show whether they can use the target.
 func (o operator) awaitBackup(ctx context.Context) error {
+	well := time.Now() // when the backup last had no problem
 	for end := time.Now().Add(firstBaseWithin); sleep.For(ctx, 200*time.Millisecond); {
 		status, err := o.Status(ctx)
 		switch backup := status.Store.Backup; {
 		case err != nil || backup == nil:
 			return err
+		case backup.Problem != "" && time.Since(well) < problemLasts:
 		case backup.Problem != "":
 			return fmt.Errorf("the backup is started, and the shards will keep trying, but %s", backup.Problem)
 		case !backup.Copying || time.Now().After(end):
 			return o.report(nil, "backing up to "+backup.String())
+		default:
+			well = time.Now()
 		}
 	}
 	return ctx.Err()

@@ -27,7 +27,7 @@ type archived struct {
 func (c *cluster) startBackup(target kv.BackupTarget) *archived {
 	c.t.Helper()
 	a := &archived{c, kv.BackupPlan{Given: kv.InstantOf(time.Now()), Target: target, Retention: time.Hour}, must.Have(archive.Open(target))(c.t)}
-	must.Pass(c.t, a.archive.Claim(c.t.Context(), c.dialer(pki.Admin, clientHost).Credential.Cluster()))
+	must.Pass(c.t, a.archive.Claim(c.t.Context(), archive.Owner{Cluster: c.dialer(pki.Admin, clientHost).Credential.Cluster(), Store: c.shards.Store()}))
 	c.raiseFormat()
 	a.awaitShipped()
 	return a
@@ -39,9 +39,11 @@ func (c *cluster) backupDirectory() kv.BackupTarget {
 
 // progress gives a shard's servers the plan, as the manager does, and returns its leader's progress.
 func (a *archived) progress(shard int) kv.BackupProgress {
+	plan := a.plan
+	plan.InForce = kv.InstantOf(time.Now())
 	for _, address := range a.shards.Shards[shard] {
 		ctx, cancel := context.WithTimeout(a.t.Context(), time.Second)
-		_ = a.manager.PlanBackup(ctx, address, a.plan) // The server may be down.
+		_ = a.manager.PlanBackup(ctx, address, plan) // The server may be down.
 		cancel()
 	}
 	return a.manager.Inspect(a.t.Context(), a.shards.Shards[shard]).Backup

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/archive"
@@ -77,12 +78,12 @@ func TestAGapInAContinuousBackupIsNeverPassedOverInSilence(t *testing.T) {
 	a, r := c.startBackup(c.backupDirectory()), &rounds{t: t, client: c.client(pki.Process)}
 	r.run(1)
 	before, plan := a.awaitShipped(), a.plan
-	a.plan = kv.BackupPlan{}
-	must.Eventually(t, "the backup has stopped", func() bool { return a.progress(0) == kv.BackupProgress{} })
+	a.plan = kv.BackupPlan{Given: plan.Given + 1}
+	must.Eventually(t, "the backup has stopped", func() bool { return a.progress(0).Stopped() })
 	r.run(2)
 	// This log is too short to be trimmed, so it would be shipped after all. Another target takes it.
 	c.startBackup(kv.BackupTarget{Location: c.dir + "/elsewhere"})
-	plan.Given++
+	plan.Given = kv.InstantOf(time.Now())
 	a.plan = plan
 	must.Eventually(t, "the backup is back", func() bool { return a.progress(0).Plan == plan.Given })
 	wantValues(t, a.tablesAt(a.awaitShipped(), "rounds"), "3", roundKeys()...)

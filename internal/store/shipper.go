@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,26 +21,31 @@ import (
 // commit waits for that. Each round begins with a commit of its own, which notes how far the last one came, and
 // which proves that an idle shard has no other commit up to the present.
 
-const (
-	shipEvery = time.Second
-	// A base is due once the log since the last has the size of the state, and at least leastLog. That bounds a restore's time.
-	leastLog = 256 << 20
-	// A base is also due after baseEvery, or after half of a shorter retention, so that old log can be deleted.
-	baseEvery = 6 * time.Hour
-	// baseRetry is the pause after a base has failed, since each try flushes the state.
-	baseRetry = 10 * time.Second
-	// pruneRetry is the least time between two prunings, since each lists the whole log.
-	pruneRetry = 30 * time.Second
-	// abandonAfter bounds the wait for a shipper to end. Nothing cancels a call to a network mount whose server is down.
-	abandonAfter = 5 * time.Second
-)
+const shipEvery = time.Second
 
 // backups is a server's part in the continuous backup.
 type backups struct {
 	cluster string
-	vacate  func()                        // as in Config
-	plan    atomic.Pointer[kv.BackupPlan] // nil until a manager has given one
+	vacate  func() // as in Config
+	plan    latestPlan
 	current atomic.Pointer[shipper]
+}
+
+// A latestPlan is nil until a manager has given one.
+type latestPlan struct{ atomic.Pointer[kv.BackupPlan] }
+
+// Store ignores an order that is older than the one it has, as from managers that have gone back in time.
+func (l *latestPlan) Store(plan *kv.BackupPlan) {
+	for old := l.Load(); old == nil || !precedes(*plan, old.Given); old = l.Load() {
+		if l.CompareAndSwap(old, plan) {
+			return
+		}
+	}
+}
+
+// precedes is false for the stop of a manager of v0.7.0, which has no date.
+func precedes(plan kv.BackupPlan, given kv.Instant) bool {
+	return plan.Given != 0 && plan.Given < given
 }
 
 // A shipper carries out one plan, for one term of its server's lead.
@@ -48,12 +54,16 @@ type shipper struct {
 	group   *replica.Group
 	plan    kv.BackupPlan
 	archive *archive.Archive
+	owner   archive.Owner
 	// removals marks the shards whose removal it has noted in the archive.
 	removals [kv.MaxShards]bool
+	// last is the segment that it put last, and mended rings when the log goes on after a failure.
+	last   archive.Segment
+	mended sleep.Bell
 
-	mu                                 sync.Mutex
-	progress                           kv.BackupProgress
-	logFailed, baseFailed, pruneFailed error
+	mu                                              sync.Mutex
+	progress                                        kv.BackupProgress
+	logFailed, baseFailed, auditFailed, pruneFailed error
 }
 
 // keptLog is replica.Config.KeepLog.
@@ -63,7 +73,10 @@ func keptLog(state replica.Getter) uint64 {
 		return 0
 	}
 	defer closer.Close()
-	return shard.ParseProgress(row).Index
+	if p := shard.ParseProgress(row); p.Chain != "" {
+		return p.Index
+	}
+	return 0
 }
 
 // runBackups ships whenever the server leads and has a plan, until ctx ends.
@@ -80,57 +93,70 @@ func (s *shipper) run(ctx context.Context) {
 	began, _ := s.group.Status()
 	var in kv.Inspection
 	err := s.viewAnyShard(ctx, nil, func(v *shard.View) { in = v.Inspect() })
-	s.progress = in.Backup
 	if err != nil || in.Held || in.Backup.Ended || in.Settings.Format < kv.DatedFormat || s.wallClock.read() == 0 {
 		return
 	}
-	if s.archive, err = archive.Open(s.plan.Target); err != nil {
-		// The plan is to make no backup, so the replicas need keep no log for one. A failure shows, and the manager then says so again.
-		s.backups.plan.Store(nil)
-		_ = s.change(ctx, func(b *shard.Batch) { b.NoteProgress(kv.BackupProgress{}) })
+	switch {
+	case precedes(s.plan, in.Backup.Plan):
+		return
+	case s.plan.Stops():
+		s.pause(ctx, in.Backup)
 		return
 	}
-	if chain := archive.ChainName(in.Settings, began.Group, replica.RecoveryEpoch(began.Term)); s.progress.Chain != chain {
-		// A shard that was added or restored may have served already, and a restore to an earlier instant needs the keys of those requests.
-		start := s.group.LogStart()
-		s.progress = kv.BackupProgress{Chain: chain, From: start, Index: start}
+	if s.archive, err = archive.Open(s.plan.Target); err != nil {
+		return // The command has checked its form, and the backup's age shows that nothing is shipped.
 	}
-	// A new plan may have a shorter retention, to make room on a full target.
-	mustPrune := s.progress.Plan != s.plan.Given
-	if mustPrune {
-		s.progress.Plan, s.progress.Base = s.plan.Given, 0
-	}
+	s.resume(in, archive.ChainName(in.Settings, began.Group, replica.RecoveryEpoch(began.Term)))
 	s.backups.current.Store(s)
 	defer s.backups.current.Store(nil)
 
 	shipping, cancel := context.WithCancel(ctx)
-	ended := make(chan struct{})
-	go func() {
-		defer close(ended)
-		s.ship(shipping, mustPrune)
-	}()
-	for sleep.For(ctx, shard.TickEvery) {
-		if now, _ := s.group.Status(); !now.Leading || now.Term != began.Term || *s.backups.plan.Load() != s.plan {
+	var jobs sync.WaitGroup
+	defer jobs.Wait()
+	defer cancel()
+	jobs.Go(func() {
+		defer cancel()
+		// A new plan may have a shorter retention, to make room on a full target.
+		tend := func() { s.tend(shipping, in.Backup.Plan != s.plan.Given) }
+		s.ship(shipping, in.Settings, sync.OnceFunc(func() { jobs.Go(tend) }))
+	})
+	for sleep.For(shipping, shard.TickEvery) {
+		if now, _ := s.group.Status(); !now.Leading || now.Term != began.Term || s.backups.plan.Load().Given != s.plan.Given {
 			break
 		}
 	}
-	cancel()
-	select {
-	case <-ended:
-	case <-time.After(abandonAfter):
-		s.log.Warn("a call to the continuous backup's target hangs, and is left behind", "target", s.plan.Target.Location)
+}
+
+// pause commits the order to stop, so that no server carries out an earlier one, and the replicas keep no log for the backup.
+func (s *shipper) pause(ctx context.Context, was kv.BackupProgress) {
+	p := was
+	p.Plan, p.Target, p.Retention, p.Base, p.Damage = s.plan.Given, "", 0, 0, ""
+	p.Chain, p.Paused, p.Origin = "", cmp.Or(was.Chain, was.Paused), cmp.Or(was.Origin, was.Chain)
+	if p != was {
+		_ = s.change(ctx, func(b *shard.Batch) { b.NoteProgress(p) }) // The next tick tries again.
 	}
 }
 
-// ship ships the log and the bases until ctx ends.
-func (s *shipper) ship(ctx context.Context, mustPrune bool) {
-	var bases sync.WaitGroup
-	defer bases.Wait()
-	startBases := sync.OnceFunc(func() { bases.Go(func() { s.runBases(ctx, mustPrune) }) })
-	for ctx.Err() == nil {
+// ship ships the log until ctx ends, or the target has lost the chain's end. It calls afterRound after each try.
+func (s *shipper) ship(ctx context.Context, settings kv.Settings, afterRound func()) {
+	for err := s.join(ctx, settings); err != nil; err = s.join(ctx, settings) {
+		s.noteOutcome(ctx, &s.logFailed, err)
+		if !sleep.For(ctx, shipEvery) {
+			return
+		}
+	}
+	for failing := false; ctx.Err() == nil; {
 		next := time.Now().Add(shipEvery)
-		s.noteOutcome(ctx, &s.logFailed, s.shipLog(ctx))
-		startBases()
+		err := s.shipLog(ctx)
+		s.noteOutcome(ctx, &s.logFailed, err)
+		if errors.Is(err, errChainLost) {
+			return
+		}
+		if failing && err == nil {
+			s.mended.Ring()
+		}
+		failing = err != nil
+		afterRound()
 		sleep.For(ctx, time.Until(next))
 	}
 }
@@ -140,11 +166,17 @@ func (s *shipper) state() kv.BackupProgress {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	p := s.progress
-	if err := cmp.Or(s.logFailed, s.baseFailed, s.pruneFailed); err != nil {
-		p.Problem = err.Error()
+	p.Problem = p.Damage
+	if err := cmp.Or(s.logFailed, s.baseFailed, s.auditFailed, s.pruneFailed); err != nil {
+		p.Problem = textOf(err)
 	}
 	return p
 }
+
+// textOf returns valid UTF-8, since a progress with any other text cannot be decoded.
+func textOf(err error) string { return strings.ToValidUTF8(err.Error(), "?") }
+
+func (s *shipper) checkClaim(ctx context.Context) error { return s.archive.CheckClaim(ctx, s.owner) }
 
 func (s *shipper) update(change func(p *kv.BackupProgress)) {
 	s.mu.Lock()
@@ -175,16 +207,20 @@ func (s *shipper) shipLog(ctx context.Context) error {
 	if noted.Ended {
 		return nil
 	}
-	if err := s.archive.CheckClaim(ctx, s.backups.cluster); err != nil {
+	if err := s.checkTarget(ctx, noted.Chain); err != nil {
 		return err
 	}
 	var end archive.Segment
 	var shards *kv.Map
+	var needs kv.ShardSet
 	err := s.viewAnyShard(ctx, nil, func(v *shard.View) {
-		end, shards = archive.Segment{Instant: v.Instant(), State: stateOf(v.Inspect())}, v.Settings().Map
+		end, shards, needs = archive.Segment{Instant: v.Instant(), State: stateOf(v.Inspect())}, v.Settings().Map, v.Needs()
 	})
 	if err == nil {
 		err = s.noteRemovals(ctx, shards, end.Instant)
+	}
+	if err == nil && noted.Needs == "" {
+		err = s.noteNeed(ctx, end.Instant, needs)
 	}
 	for more := true; more && err == nil; {
 		more, err = s.shipSegment(ctx, end)
@@ -204,6 +240,18 @@ func (s *shipper) noteRemovals(ctx context.Context, m *kv.Map, now kv.Instant) e
 	return nil
 }
 
+// noteNeed tells the target which shards have records from an instant on, if that is news.
+func (s *shipper) noteNeed(ctx context.Context, from kv.Instant, shards kv.ShardSet) error {
+	if shards == "" || shards == s.state().Needs {
+		return nil
+	}
+	err := s.archive.NoteNeed(ctx, s.state().Chain, from, shards)
+	if err == nil {
+		s.update(func(p *kv.BackupProgress) { p.Needs = shards })
+	}
+	return err
+}
+
 func stateOf(in kv.Inspection) archive.State {
 	switch {
 	case len(in.Keeps) == 0 && !in.Lacking:
@@ -217,22 +265,25 @@ func stateOf(in kv.Inspection) archive.State {
 // shipSegment reports whether there is more to ship, up to the instant at which the shard had the state of end.
 func (s *shipper) shipSegment(ctx context.Context, end archive.Segment) (more bool, _ error) {
 	from := s.state()
-	commands, last, err := s.group.Commands(from.Index)
+	commands, last, err := s.commands(from.Index)
 	if errors.Is(err, replica.ErrTrimmed) {
 		s.log.Warn("the continuous backup has a gap, since the log that it lacks could not be kept; it goes on from a new base", "since", from.Instant)
 		status, _ := s.group.Status()
-		s.update(func(p *kv.BackupProgress) { p.From, p.Index, p.Base = status.Applied, status.Applied, 0 })
+		s.update(func(p *kv.BackupProgress) { p.From, p.Index, p.Base, p.Needs = status.Applied, status.Applied, 0, "" })
 		return false, nil
 	} else if err != nil {
 		return false, err
 	}
 	segment := archive.Segment{After: from.Index, Last: last, Instant: from.Instant, State: archive.Serving}
-	if len(commands) > 0 {
-		command, err := embedded.ParseCommand(commands[len(commands)-1])
+	for _, encoded := range commands {
+		command, err := embedded.ParseCommand(encoded)
 		if err != nil {
 			return false, err
 		}
 		segment.Instant = shard.InstantIn(command.Rows)
+		if err := s.noteNeed(ctx, segment.Instant, shard.NeedsIn(command.Rows)); err != nil {
+			return false, err
+		}
 	}
 	if segment.Instant == end.Instant || end.State == archive.Vacant && segment.Instant > end.Instant {
 		segment.State = end.State
@@ -240,79 +291,12 @@ func (s *shipper) shipSegment(ctx context.Context, end archive.Segment) (more bo
 	if err := s.archive.PutSegment(ctx, from.Chain, segment, commands); err != nil {
 		return false, err
 	}
+	s.last = segment
 	s.update(func(p *kv.BackupProgress) {
-		p.Index, p.Instant, p.Ended = last, segment.Instant, segment.State == archive.Vacant
+		p.After, p.Index, p.Instant, p.Ended = segment.After, last, segment.Instant, segment.State == archive.Vacant
 		for _, command := range commands {
 			p.Logged += int64(len(command))
 		}
 	})
 	return last > from.Index && segment.Instant < end.Instant, nil
-}
-
-func (s *shipper) runBases(ctx context.Context, mustPrune bool) {
-	var triedPruning time.Time
-	for pause := time.Duration(0); sleep.For(ctx, pause) && !s.state().Ended; {
-		if mustPrune && time.Since(triedPruning) > pruneRetry {
-			err := s.prune(ctx)
-			s.noteOutcome(ctx, &s.pruneFailed, err)
-			mustPrune, triedPruning = err != nil, time.Now()
-		}
-		if pause = shipEvery; s.baseIsDue() {
-			err := s.shipBase(ctx)
-			if s.noteOutcome(ctx, &s.baseFailed, err); err != nil {
-				pause = baseRetry
-			}
-			mustPrune = mustPrune || err == nil
-		}
-	}
-}
-
-func (s *shipper) baseIsDue() bool {
-	size := s.group.StateSize()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	old := s.seen.Instant().Time().Sub(s.progress.Base.Time()) > min(baseEvery, s.plan.Retention/2)
-	return s.logFailed == nil && (s.progress.Base == 0 || old || s.progress.Logged > max(size, leastLog))
-}
-
-// shipBase ships the state's files.
-func (s *shipper) shipBase(ctx context.Context) error {
-	var base archive.Base
-	chain := s.state().Chain
-	err := s.group.WithFiles(ctx, func(ctx context.Context, dir string, index uint64) error {
-		base.Index = index
-		// The rows of a recovered shard have an old instant, and must not stand for the time whose commits they have lost.
-		if err := s.viewAnyShard(ctx, nil, func(v *shard.View) { base.Instant = max(v.Instant(), s.wallClock.read()) }); err != nil {
-			return err
-		}
-		return s.archive.PutBase(ctx, chain, base, dir)
-	})
-	if err != nil {
-		return err
-	}
-	s.update(func(p *kv.BackupProgress) {
-		if p.From <= base.Index {
-			p.Base, p.Logged = base.Instant, 0
-		}
-	})
-	return nil
-}
-
-// prune deletes what the retention no longer needs. The first shard also sees to the chains of those that are gone.
-func (s *shipper) prune(ctx context.Context) error {
-	var settings kv.Settings
-	proveLead := func() error { return s.viewAnyShard(ctx, nil, func(v *shard.View) { settings = v.Settings() }) }
-	if err := cmp.Or(proveLead(), s.archive.CheckClaim(ctx, s.backups.cluster)); err != nil {
-		return err
-	}
-	shards := archive.OneShard(settings.Index)
-	if settings.Index == settings.Map.Present()[0] {
-		shards = archive.EveryShard
-	}
-	// The listing comes before a proof, so it has no file of a base that a later leader is putting.
-	catalog, err := s.archive.Catalog(ctx, shards)
-	if err = cmp.Or(err, proveLead()); err != nil {
-		return err
-	}
-	return s.archive.Prune(ctx, catalog, s.state().Chain, kv.InstantOf(s.wallClock.read().Time().Add(-s.plan.Retention)))
 }

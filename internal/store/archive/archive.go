@@ -1,12 +1,13 @@
 // Package archive keeps a continuous backup in a directory or an S3-compatible bucket.
 //
-// Each shard writes a chain, which lasts for as long as its log loses no entry. A recovery, a reset or a
-// restore begins another. No object is changed once it is written, and each is checked when it is read.
+// Each shard writes a chain, which copies one history of its log to one target. A recovery, a reset, a restore, old disks
+// or a target that has lost the chain's end begin another. No object is changed once it is written, and each is checked when it is read.
 //
-//	placewell                              the format, and the cluster that writes here
-//	CHAIN/files/HASH                       a file of the shard's database, which bases share
-//	CHAIN/bases/INDEX-INSTANT              a base: the names and hashes of all its files at one moment
+//	placewell                              the format, and the cluster and store that write here
+//	CHAIN/files/HASH-INSTANT               a file of the shard's database, which bases share
+//	CHAIN/bases/INDEX-INSTANT              a base: the names and objects of all its files at one moment
 //	CHAIN/log/AFTER-LAST-INSTANT-STATE     a segment: the commands in some entries of the log
+//	CHAIN/needs/INSTANT-SHARDS             the shards that have records from that instant on
 //
 // The other shards note a shard's removal, each as a chain that has only one empty segment.
 //
@@ -23,20 +24,12 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/klauspost/compress/s2"
 
 	"github.com/placewell/placewell/internal/store/kv"
-)
-
-const (
-	labelName = "placewell"
-	// labelStart is followed by the cluster's name.
-	labelStart = "placewell continuous backup 3\n"
-	// An upload is given up after patience, and a second more for each slowestUpload bytes.
-	patience      = 5 * time.Second
-	slowestUpload = 128 << 10
 )
 
 var (
@@ -51,74 +44,48 @@ type objects interface {
 	put(ctx context.Context, name string, content io.Reader, size int64) error
 	// get fails with fs.ErrNotExist if there is no such object.
 	get(ctx context.Context, name string) (io.ReadCloser, error)
-	// list returns the whole names of the objects that begin with prefix and sort after the name after.
-	list(ctx context.Context, prefix, after string) ([]string, error)
+	// find is get without the content.
+	find(ctx context.Context, name string) error
+	// list visits the whole names of the objects that begin with prefix. It may pass over those up to the name after.
+	list(ctx context.Context, prefix, after string, visit func(name string)) error
 	remove(ctx context.Context, name string) error
 }
 
-// An Archive is the continuous backup at one target. It is safe for concurrent use.
+// An Archive is the continuous backup at one target. It is safe for concurrent use, but PutBase and Prune must take turns.
 type Archive struct {
-	objects
-	location string
+	place        objects
+	location     string
+	stalledAfter time.Duration
+	// unlisted names, by their hashes, the objects that were put for a base which then failed. The next try goes on from them.
+	unlisted   map[string]string
+	leftBehind atomic.Int32 // calls that were given up, and have not returned
 }
 
 // Open checks the form of a target, and does not reach for it yet.
 func Open(target kv.BackupTarget) (*Archive, error) {
 	if filepath.IsAbs(target.Location) {
-		return &Archive{directory(target.Location), target.Location}, nil
+		return &Archive{place: directory(target.Location), location: target.Location, stalledAfter: stalledAfter}, nil
 	}
 	bucket, err := openBucket(target)
 	if err != nil {
 		return nil, err
 	}
-	return &Archive{bucket, target.Location}, nil
+	return &Archive{place: bucket, location: target.Location, stalledAfter: stalledAfter}, nil
 }
 
-// Claim labels the target as a cluster's, unless it is another's.
-func (a *Archive) Claim(ctx context.Context, cluster string) error {
-	if err := a.CheckClaim(ctx, cluster); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	label := []byte(labelStart + cluster)
-	return a.upload(ctx, labelName, bytes.NewReader(label), int64(len(label)))
-}
-
-// CheckClaim fails unless the target has the cluster's label. A directory that is not mounted has none.
-func (a *Archive) CheckClaim(ctx context.Context, cluster string) error {
-	owner, err := a.owner(ctx)
-	if err == nil && owner != cluster {
-		return fmt.Errorf("%s holds the backup of another cluster", a.location)
+// lossOf takes the absence of an object that must exist for damage.
+func lossOf(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return err
 }
 
-func (a *Archive) owner(ctx context.Context) (string, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	label, err := a.readAll(ctx, labelName)
-	if err != nil {
-		return "", fmt.Errorf("no backup can be read at %s: %w", a.location, err)
+func unlessDamaged(err error) error {
+	if errors.Is(err, ErrDamaged) {
+		return nil
 	}
-	cluster, known := bytes.CutPrefix(label, []byte(labelStart))
-	if !known {
-		return "", fmt.Errorf("%w, or is from a later release: its label does not start with %q", ErrDamaged, labelStart)
-	}
-	return string(cluster), nil
-}
-
-func (a *Archive) upload(ctx context.Context, name string, content io.Reader, size int64) error {
-	ctx, cancel := context.WithTimeout(ctx, patience+time.Duration(size/slowestUpload)*time.Second)
-	defer cancel()
-	return a.put(ctx, name, content, size)
-}
-
-func (a *Archive) readAll(ctx context.Context, name string) ([]byte, error) {
-	content, err := a.get(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	defer content.Close()
-	return io.ReadAll(content)
+	return err
 }
 
 // checksum covers an object's name too, since that says what the object holds.
@@ -137,9 +104,9 @@ func (a *Archive) putPacked(ctx context.Context, name string, content []byte) er
 }
 
 func (a *Archive) getPacked(ctx context.Context, name string) ([]byte, error) {
-	packed, err := a.readAll(ctx, name)
+	packed, err := insist(ctx, a, reading(a, name, io.ReadAll))
 	if err != nil {
-		return nil, err
+		return nil, lossOf(err)
 	}
 	end := max(len(packed)-sha256.Size, 0)
 	if !bytes.Equal(packed[end:], checksum(name, packed[:end])) {

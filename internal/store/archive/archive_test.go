@@ -22,7 +22,7 @@ type history struct {
 
 func newHistory(t *testing.T, target kv.BackupTarget) history {
 	h := history{must.Have(Open(target))(t), t}
-	must.Pass(t, h.Claim(t.Context(), "ours"))
+	must.Pass(t, h.Claim(t.Context(), Owner{Cluster: "ours"}))
 	return h
 }
 
@@ -41,7 +41,7 @@ func (h history) base(chain string, index uint64, files ...string) {
 	for _, name := range files {
 		must.Pass(h.t, os.WriteFile(filepath.Join(dir, name), []byte(strings.TrimPrefix(name, "empty")), 0o600))
 	}
-	must.Pass(h.t, h.PutBase(h.t.Context(), chain, Base{index, kv.Instant(10 * index)}, dir))
+	must.Pass(h.t, h.PutBase(h.t.Context(), chain, Base{index, kv.Instant(10 * index)}, dir, false))
 }
 
 func (h history) catalog() Catalog { return must.Have(h.Catalog(h.t.Context(), EveryShard))(h.t) }
@@ -64,6 +64,7 @@ func TestPruningKeepsJustWhatTheRetentionNeeds(t *testing.T) {
 			h.base(own, 6, "shared", "middle", "empty")
 			h.base(own, 9, "shared", "new", "empty")
 			h.log(own, 3, 10, Serving)
+			h.log(silent, 2, 8, Serving)
 			must.Pass(t, h.Prune(t.Context(), h.catalog(), own, 80))
 
 			catalog := h.catalog()
@@ -117,7 +118,7 @@ func TestBadTargetsAreRefusedWithoutShowingTheirSecrets(t *testing.T) {
 			t.Errorf("%s gave %v", location, err)
 		}
 	}
-	if err := newHistory(t, kv.BackupTarget{Location: t.TempDir()}).Claim(t.Context(), "theirs"); err == nil {
+	if err := newHistory(t, kv.BackupTarget{Location: t.TempDir()}).Claim(t.Context(), Owner{Cluster: "theirs"}); err == nil {
 		t.Error("two clusters claimed one target")
 	}
 }

@@ -52,30 +52,45 @@ func openBucket(target kv.BackupTarget) (*bucket, error) {
 }
 
 func (b *bucket) put(ctx context.Context, name string, content io.Reader, size int64) error {
+	ctx, cancel := context.WithTimeout(ctx, patience+uploadTime(size))
+	defer cancel()
 	_, err := b.client.Client.PutObject(ctx, b.name, b.prefix+name, content, size, minio.PutObjectOptions{DisableMultipart: true})
 	return err
 }
 
 func (b *bucket) get(ctx context.Context, name string) (io.ReadCloser, error) {
 	content, _, _, err := b.client.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-		err = fmt.Errorf("%s: %w", name, fs.ErrNotExist)
-	}
-	return content, err
+	return content, notExistIfAbsent(name, err)
 }
 
-func (b *bucket) list(ctx context.Context, prefix, after string) (names []string, _ error) {
+func (b *bucket) find(ctx context.Context, name string) error {
+	_, err := b.client.StatObject(ctx, b.name, b.prefix+name, minio.StatObjectOptions{})
+	return notExistIfAbsent(name, err)
+}
+
+func notExistIfAbsent(name string, err error) error {
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		return fmt.Errorf("%s: %w", name, fs.ErrNotExist)
+	}
+	return err
+}
+
+func (b *bucket) list(ctx context.Context, prefix, after string, visit func(name string)) error {
 	options := minio.ListObjectsOptions{Prefix: b.prefix + prefix, Recursive: true}
 	if after != "" {
 		options.StartAfter = b.prefix + after
 	}
 	for object := range b.client.ListObjectsIter(ctx, b.name, options) {
-		if object.Err != nil {
-			return nil, object.Err
+		switch {
+		case object.Err == nil:
+			visit(strings.TrimPrefix(object.Key, b.prefix))
+		case minio.ToErrorResponse(object.Err).Code != "":
+			return object.Err // The service has refused it.
+		default:
+			return fmt.Errorf("%w: %w", errBrokeOff, object.Err)
 		}
-		names = append(names, strings.TrimPrefix(object.Key, b.prefix))
 	}
-	return names, ctx.Err() // The library ends a cancelled listing as if it were whole.
+	return ctx.Err() // The library ends a cancelled listing as if it were whole.
 }
 
 func (b *bucket) remove(ctx context.Context, name string) error {

@@ -19,7 +19,9 @@ type Chain struct {
 	// Runs are its segments in order. Some entries are missing between one run and the next.
 	Runs []Run
 
-	objects []string // all, by their whole names
+	objects []string // all, by their whole names, in order
+	needs   []need   // oldest first
+	sources []Source // oldest first
 }
 
 // A Run is segments with no entry missing between them. It is never empty.
@@ -43,7 +45,7 @@ func OneShard(shard int) string { return fmt.Sprint(EveryShard, shard+1, "-") }
 
 // Catalog lists the chains of EveryShard, or of OneShard. A week's log has 600,000 objects for each.
 func (a *Archive) Catalog(ctx context.Context, shards string) (Catalog, error) {
-	if _, err := a.owner(ctx); err != nil {
+	if _, err := a.label(ctx); err != nil {
 		return nil, err
 	}
 	names, err := a.list(ctx, shards, "")
@@ -65,19 +67,56 @@ func (a *Archive) Catalog(ctx context.Context, shards string) (Catalog, error) {
 		}
 	}
 	slices.SortFunc(catalog, func(a, b *Chain) int { return cmp.Compare(a.Name, b.Name) })
+	for _, c := range catalog {
+		if err := a.complete(ctx, c); err != nil {
+			return nil, err
+		}
+	}
 	return catalog, nil
 }
 
 // Refresh adds to each chain of a catalog the segments that were put since it was listed.
 func (a *Archive) Refresh(ctx context.Context, catalog Catalog) error {
 	for _, c := range catalog {
-		names, err := a.list(ctx, c.Name+"/log/", Segment{After: c.End().After}.name(c.Name))
+		later, err := a.LogFrom(ctx, c.Name, c.End().After)
 		if err != nil {
 			return err
 		}
-		c.add(names)
+		runs := len(c.Runs)
+		c.add(later.objects)
+		if len(c.Runs) > runs {
+			err = a.complete(ctx, c)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+// LogFrom lists the segments of a chain that begin at an entry, or later.
+func (a *Archive) LogFrom(ctx context.Context, chain string, after uint64) (*Chain, error) {
+	names, err := a.list(ctx, chain+"/log/", Segment{After: after}.name(chain))
+	if err != nil {
+		return nil, err
+	}
+	c := &Chain{Name: chain}
+	c.add(names)
+	return c, a.complete(ctx, c)
+}
+
+// complete adds to a chain that has been listed what was put before its last segment. A slow listing of
+// a directory may miss one new object and see the next, but a second listing sees all that came before that.
+func (a *Archive) complete(ctx context.Context, c *Chain) error {
+	names, err := a.list(ctx, c.Name+"/needs/", "")
+	if err == nil && len(c.Runs) > 1 {
+		var log []string
+		log, err = a.list(ctx, c.Name+"/log/", c.Runs[0].last().name(c.Name))
+		end := c.End().name(c.Name)
+		names = append(names, slices.DeleteFunc(log, func(name string) bool { return name > end })...)
+	}
+	c.add(names)
+	return err
 }
 
 func scans(name, form string, fields ...any) bool {
@@ -85,29 +124,51 @@ func scans(name, form string, fields ...any) bool {
 	return err == nil
 }
 
-// add takes objects into the chain. No segment among them begins before the last that it has.
+func (c *Chain) has(name string) bool {
+	_, has := slices.BinarySearch(c.objects, name)
+	return has
+}
+
+// add takes objects into the chain, unless it has them.
 func (c *Chain) add(names []string) {
+	if names = slices.DeleteFunc(names, c.has); len(names) == 0 {
+		return
+	}
 	c.objects = append(c.objects, names...)
-	var log []Segment
+	slices.Sort(c.objects)
+	log := slices.Concat(c.Runs...)
 	for _, name := range names {
 		var b Base
 		var s Segment
-		if name = strings.TrimPrefix(name, c.Name+"/"); scans(name, segmentForm, &s.After, &s.Last, &s.Instant, &s.State) {
+		var n need
+		switch name = strings.TrimPrefix(name, c.Name+"/"); {
+		case scans(name, segmentForm, &s.After, &s.Last, &s.Instant, &s.State):
 			log = append(log, s)
-		} else if scans(name, baseForm, &b.Index, &b.Instant) {
+		case scans(name, baseForm, &b.Index, &b.Instant):
 			c.Bases = append(c.Bases, b)
+		case scans(name, needForm, &n.from, &n.shards):
+			c.needs = append(c.needs, n)
 		}
 	}
+	slices.SortFunc(c.needs, func(a, b need) int { return cmp.Compare(a.from, b.from) })
 	slices.SortFunc(c.Bases, func(a, b Base) int { return cmp.Compare(a.Instant, b.Instant) })
-	slices.SortFunc(log, func(a, b Segment) int { return cmp.Or(cmp.Compare(a.After, b.After), cmp.Compare(a.Last, b.Last)) })
+	c.Runs = runsOf(log)
+	c.sources = c.findSources()
+}
+
+func runsOf(log []Segment) (runs []Run) {
+	slices.SortFunc(log, func(a, b Segment) int {
+		return cmp.Or(cmp.Compare(a.After, b.After), cmp.Compare(a.Last, b.Last), cmp.Compare(a.Instant, b.Instant), cmp.Compare(a.State, b.State))
+	})
 	for _, s := range log {
-		switch n := len(c.Runs); {
-		case n == 0 || s.After > c.Runs[n-1].last().Last:
-			c.Runs = append(c.Runs, Run{s})
-		case s.Last >= c.Runs[n-1].last().Last && s != c.Runs[n-1].last():
-			c.Runs[n-1] = append(c.Runs[n-1], s)
+		switch n := len(runs); {
+		case n == 0 || s.After > runs[n-1].last().Last:
+			runs = append(runs, Run{s})
+		case s.Last >= runs[n-1].last().Last:
+			runs[n-1] = append(runs[n-1], s)
 		}
 	}
+	return runs
 }
 
 // End returns the chain's last segment, which is zero if it has none.
@@ -122,97 +183,4 @@ func (c *Chain) End() Segment {
 func (c *Chain) After(at kv.Instant) (log []Segment, gaps bool) {
 	log = slices.DeleteFunc(slices.Concat(c.Runs...), func(s Segment) bool { return s.Instant <= at })
 	return log, len(c.Runs) > 1 && c.Runs[len(c.Runs)-2].last().Instant >= at
-}
-
-// A Source is a base and all the log that goes on from it. It gives its shard as of any instant between their two.
-type Source struct {
-	*Chain
-	Base Base
-	Log  Run
-}
-
-// Reach returns the last instant that s can give.
-func (s Source) Reach() kv.Instant { return s.Log.last().Instant }
-
-// sources returns them all, by the instants of their bases.
-func (c Catalog) sources() (all []Source) {
-	for _, chain := range c {
-		for _, b := range chain.Bases {
-			for _, run := range chain.Runs {
-				first := slices.IndexFunc(run, func(s Segment) bool { return s.Last >= b.Index })
-				if first >= 0 && run[0].After <= b.Index && run.last().Instant >= b.Instant {
-					all = append(all, Source{chain, b, run[first:]})
-				}
-			}
-		}
-	}
-	slices.SortFunc(all, func(a, b Source) int { return cmp.Compare(a.Base.Instant, b.Base.Instant) })
-	return all
-}
-
-// At returns, for each shard that can be given as of an instant, the source with the least log to replay.
-func (c Catalog) At(at kv.Instant) map[int]Source {
-	var store uint64
-	chosen := map[int]Source{}
-	for _, s := range c.sources() {
-		if s.Base.Instant > at || s.Reach() < at || s.Store < store {
-			continue
-		}
-		if s.Store > store {
-			clear(chosen) // A store that was given up may have run on beside its successor.
-		}
-		store, chosen[s.Shard] = s.Store, s
-	}
-	return chosen
-}
-
-// A Window is a stretch of time to any instant of which one shard can be restored.
-type Window struct {
-	*Chain
-	From, To kv.Instant
-}
-
-func (w Window) String() string {
-	return fmt.Sprintf("shard %d from %v to %v", w.Shard+1, w.From, w.To)
-}
-
-// Windows returns them all, oldest first.
-func (c Catalog) Windows() (windows []Window) {
-	for _, s := range c.sources() {
-		if !slices.ContainsFunc(windows, func(w Window) bool { return w.Chain == s.Chain && w.To == s.Reach() }) {
-			windows = append(windows, Window{s.Chain, s.Base.Instant, s.Reach()})
-		}
-	}
-	return windows
-}
-
-// removedBy reports whether the shard of a chain had left the store by an instant.
-func (c Catalog) removedBy(chain *Chain, at kv.Instant) bool {
-	return slices.ContainsFunc(c, func(other *Chain) bool {
-		return other.Store == chain.Store && other.Shard == chain.Shard && other.End().State == Vacant && other.End().Instant <= at
-	})
-}
-
-// Latest returns the last instant as of which every shard that there was then can be given, or 0.
-func (c Catalog) Latest() kv.Instant {
-	var candidates []kv.Instant
-	windows := c.Windows()
-	for _, w := range windows {
-		candidates = append(candidates, w.To)
-	}
-	slices.Sort(candidates)
-	for _, at := range slices.Backward(candidates) {
-		var store uint64
-		given := c.At(at)
-		for _, s := range given {
-			store = s.Store
-		}
-		lacks := func(w Window) bool {
-			return w.Store == store && w.From <= at && given[w.Shard].Chain == nil && !c.removedBy(w.Chain, at)
-		}
-		if !slices.ContainsFunc(windows, lacks) {
-			return at
-		}
-	}
-	return 0
 }

@@ -7,26 +7,85 @@ import (
 	"io/fs"
 	"os"
 	"path"
-	"path/filepath"
 	"strings"
 
 	"github.com/google/renameio/v2"
-
-	"github.com/placewell/placewell/internal/base/durable"
 )
 
-// syncEvery keeps one huge sync from stalling the log's, if the two share a disk or a link.
-const syncEvery = 1 << 20
+const (
+	// syncEvery keeps one huge sync from stalling the log's, if the two share a disk or a link.
+	syncEvery = 1 << 20
+	// listedAtOnce is how many names are read between two reports of progress.
+	listedAtOnce = 256
+)
+
+// errUnlabelled is not fs.ErrNotExist, since it says nothing of what the backup has lost.
+var errUnlabelled = errors.New("the directory has lost the backup's label, as if it were not mounted")
 
 // A directory keeps each object as a file.
 type directory string
 
-func (d directory) put(_ context.Context, name string, content io.Reader, _ int64) error {
-	target := filepath.Join(string(d), name)
-	if err := os.MkdirAll(filepath.Dir(target), 0o750); err != nil {
+// within gives use a handle of the directory, which must have a label unless the object named is that. The check and the
+// use share the handle, so nothing is written under a bare mount point, or missed there, whenever the volume is unmounted.
+func (d directory) within(name string, use func(*os.Root) error) error {
+	root, err := os.OpenRoot(string(d))
+	if err == nil {
+		defer root.Close()
+	}
+	if err == nil && name != labelName {
+		_, err = root.Stat(labelName)
+	}
+	switch {
+	case errors.Is(err, fs.ErrNotExist) && name != labelName:
+		return errUnlabelled
+	case err != nil:
 		return err
 	}
-	file, err := renameio.NewPendingFile(target, renameio.WithTempDir(filepath.Dir(target)), renameio.WithPermissions(0o644))
+	return use(root)
+}
+
+func (d directory) put(_ context.Context, name string, content io.Reader, _ int64) error {
+	if name == labelName {
+		if err := os.MkdirAll(string(d), 0o700); err != nil {
+			return err
+		}
+	}
+	return d.within(name, func(root *os.Root) error {
+		mode, err := folderMode(root)
+		if err == nil {
+			err = root.MkdirAll(path.Dir(name), mode)
+		}
+		if err != nil {
+			return err
+		}
+		if name == labelName {
+			mode = 0o644 // The operator writes it for the servers, and it holds no secret.
+		}
+		err = writeFile(root, name, content, mode&^0o111)
+		for folder := name; err == nil && folder != "."; {
+			folder = path.Dir(folder)
+			err = syncFolder(root, folder)
+		}
+		return err
+	})
+}
+
+// folderMode is private, unless the directory's set-group-ID bit says that it is shared with its group.
+func folderMode(root *os.Root) (fs.FileMode, error) {
+	info, err := root.Stat(".")
+	if err == nil && info.Mode()&fs.ModeSetgid != 0 {
+		return 0o770, nil
+	}
+	return 0o700, err
+}
+
+func writeFile(root *os.Root, name string, content io.Reader, mode fs.FileMode) error {
+	folder, err := root.OpenRoot(path.Dir(name))
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	file, err := renameio.NewPendingFile(path.Base(name), renameio.WithRoot(folder), renameio.WithPermissions(mode))
 	if err != nil {
 		return err
 	}
@@ -39,33 +98,76 @@ func (d directory) put(_ context.Context, name string, content io.Reader, _ int6
 	if !errors.Is(err, io.EOF) {
 		return err
 	}
-	if err := file.CloseAtomicallyReplace(); err != nil {
+	return file.CloseAtomicallyReplace()
+}
+
+func syncFolder(root *os.Root, name string) error {
+	folder, err := root.Open(name)
+	if err != nil {
 		return err
 	}
-	return durable.Names(target)
+	return errors.Join(folder.Sync(), folder.Close())
 }
 
-func (d directory) get(_ context.Context, name string) (io.ReadCloser, error) {
-	return os.Open(filepath.Join(string(d), name))
-}
-
-func (d directory) list(_ context.Context, prefix, after string) (names []string, err error) {
-	root := path.Dir(prefix)
-	err = fs.WalkDir(os.DirFS(string(d)), root, func(name string, entry fs.DirEntry, err error) error {
-		switch wanted := strings.HasPrefix(name, prefix); {
-		case err != nil || name == root:
-		case entry.IsDir() && !wanted:
-			return fs.SkipDir
-		case !entry.IsDir() && wanted && name > after:
-			names = append(names, name)
-		}
-		return unlessAbsent(err)
+func (d directory) get(_ context.Context, name string) (content io.ReadCloser, err error) {
+	err = d.within(name, func(root *os.Root) (err error) {
+		content, err = root.Open(name)
+		return err
 	})
-	return names, err
+	return content, err
+}
+
+func (d directory) find(_ context.Context, name string) error {
+	return d.within(name, func(root *os.Root) error {
+		_, err := root.Stat(name)
+		return err
+	})
+}
+
+func (d directory) list(ctx context.Context, prefix, _ string, visit func(name string)) error {
+	return d.within(prefix, func(root *os.Root) error { return walk(ctx, root, path.Dir(prefix), prefix, visit) })
+}
+
+func walk(ctx context.Context, root *os.Root, folder, prefix string, visit func(name string)) error {
+	opened, err := root.Open(folder)
+	if err != nil {
+		return unlessAbsent(err)
+	}
+	defer opened.Close()
+	for ctx.Err() == nil {
+		names, err := opened.Readdirnames(listedAtOnce)
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		for _, name := range names {
+			name = path.Join(folder, name)
+			switch {
+			case !strings.HasPrefix(name, prefix):
+			case !isFolder(root, name):
+				visit(name)
+			default:
+				if err := walk(ctx, root, name, prefix, visit); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// isFolder does not ask about each of a log's many files, since no folder lies that deep.
+func isFolder(root *os.Root, name string) bool {
+	if strings.Count(name, "/") > 1 {
+		return false
+	}
+	info, err := root.Stat(name)
+	return err != nil || info.IsDir() // Opening it reports the error.
 }
 
 func (d directory) remove(_ context.Context, name string) error {
-	return unlessAbsent(os.Remove(filepath.Join(string(d), name)))
+	return d.within(name, func(root *os.Root) error { return unlessAbsent(root.Remove(name)) })
 }
 
 func unlessAbsent(err error) error {

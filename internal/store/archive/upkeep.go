@@ -1,117 +1,121 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"io"
-	"io/fs"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
-// Prune deletes what is not needed to restore the instants from horizon on. Only the leader that writes the
-// chain own may call it, and not while it puts a base. It also deletes the chains that ended before the oldest base that it keeps.
+// Survey lists what a shard must know to prune: its own chains, and the instants that the others cover.
+// The first shard also sees to the chains of those that are gone.
+func (a *Archive) Survey(ctx context.Context, settings kv.Settings) (all Catalog, _ error) {
+	m := settings.Map
+	for shard := 0; ; shard++ {
+		chains, err := a.Catalog(ctx, OneShard(shard))
+		if err != nil || shard >= len(m.Shards) && len(chains) == 0 {
+			return all, err
+		}
+		for _, c := range chains {
+			gone := c.Store < m.Store() || shard < len(m.Shards) && m.Removed(shard)
+			if shard != settings.Index && (!gone || settings.Index != m.Present()[0]) {
+				c.outline()
+			}
+		}
+		all = append(all, chains...)
+	}
+}
+
+// outline forgets all of a chain but the instants that it covers, since many whole ones would fill a server's memory.
+func (c *Chain) outline() {
+	for i, run := range c.Runs {
+		c.Runs[i] = Run{run[0], run.last()}
+	}
+	c.objects, c.sources = nil, c.findSources()
+}
+
+// Prune deletes what is needed neither for the last instant up to horizon that the catalog restores, nor for any later
+// one. So while some shard ships nothing, the others keep what goes with its last. Only the leader that writes the chain own
+// may call it, and not while it puts a base. It also deletes the chains that ended before the oldest base that it keeps.
 func (a *Archive) Prune(ctx context.Context, catalog Catalog, own string, horizon kv.Instant) error {
 	at := slices.IndexFunc(catalog, func(c *Chain) bool { return c.Name == own })
-	if at < 0 || len(catalog[at].Bases) == 0 {
+	if at < 0 {
 		return nil
 	}
-	chain := catalog[at]
-	// A base goes first, so that none is ever listed without its files and its log.
-	kept := chain.Bases
-	for ; len(kept) > 1 && kept[1].Instant <= horizon; kept = kept[1:] {
-		if err := a.remove(ctx, kept[0].name(own)); err != nil {
-			return err
-		}
+	chain, horizon := catalog[at], catalog.latestBy(horizon)
+	kept, err := a.dropBases(ctx, chain, horizon)
+	if err != nil {
+		return err
 	}
-	needed, oldest := map[string]bool{}, kept[0].Index
-	for _, b := range kept {
-		hashes, err := a.filesOf(ctx, own, b)
-		if err != nil {
-			return err
-		}
-		needed[b.name(own)], oldest = true, min(oldest, b.Index)
-		for _, hash := range hashes {
-			needed[own+filesFolder+hash] = true
-		}
+	unneeded, err := a.unneeded(ctx, chain, kept, horizon)
+	if err != nil {
+		return err
 	}
-	// Log from before the first base has keys that a restore to an earlier instant must keep.
-	for _, s := range slices.Concat(chain.Runs...) {
-		needed[s.name(own)] = s.Last >= oldest || s.Instant >= horizon
+	for _, c := range catalog {
+		// Another shard of this store may only be unable to reach the target, and then its chain is all that it has.
+		replaced := c.Store < chain.Store || c.Store == chain.Store && c.Shard == chain.Shard || catalog.removedBy(c.Store, c.Shard, horizon)
+		if c != chain && replaced && len(kept) > 0 && c.End().Instant < min(horizon, kept[0].Instant) {
+			unneeded = append(unneeded, c.objects...)
+		}
 	}
 	deleting, ctx := errgroup.WithContext(ctx)
 	deleting.SetLimit(transfers)
-	for _, c := range catalog {
-		// Another shard of this store may only be unable to reach the target, and then its chain is all that it has.
-		replaced := c.Store < chain.Store || c.Store == chain.Store && c.Shard == chain.Shard || catalog.removedBy(c, horizon)
-		if c != chain && (!replaced || c.End().Instant >= min(horizon, kept[0].Instant)) {
-			continue
-		}
-		for _, name := range c.objects {
-			if !needed[name] && ctx.Err() == nil {
-				deleting.Go(func() error { return a.remove(ctx, name) })
-			}
-		}
+	for _, name := range unneeded {
+		deleting.Go(func() error { return a.remove(ctx, name) })
 	}
 	return deleting.Wait()
 }
 
-// Verify reads every base and segment of a chain, and checks each against its checksum. The shard may prune
-// the chain meanwhile, so an object counts as lost only if a later listing still has all that the last one had.
-func (a *Archive) Verify(ctx context.Context, c *Chain) error {
-	for checked := map[string]bool{}; ; {
-		failure := a.verifyListed(ctx, c, checked)
-		if !errors.Is(failure, fs.ErrNotExist) {
-			return failure
+// dropBases deletes those before the last sound one that gives the horizon, and returns the rest.
+// A base goes first, so that none is ever listed without its files and its log.
+func (a *Archive) dropBases(ctx context.Context, c *Chain, horizon kv.Instant) (kept []Base, _ error) {
+	for _, s := range slices.Backward(c.sources) {
+		first := slices.Index(c.Bases, s.Base)
+		if first == 0 || !s.gives(horizon) {
+			continue
 		}
-		names, err := a.list(ctx, c.Name+"/", "")
-		slices.Sort(names)
-		pruned := func(name string) bool {
-			_, listed := slices.BinarySearch(names, name)
-			return !listed
+		err := a.readBack(ctx, c.Name, s.Base, nil)
+		if errors.Is(err, ErrDamaged) {
+			continue
 		}
-		_, unmounted := a.owner(ctx)
-		if err = cmp.Or(err, unmounted); err != nil || !slices.ContainsFunc(c.objects, pruned) {
-			return cmp.Or(err, failure)
+		for i := 0; i < first && err == nil; i++ {
+			err = a.remove(ctx, c.Bases[i].name(c.Name))
 		}
-		c = &Chain{Name: c.Name}
-		c.add(names)
+		return c.Bases[first:], err
 	}
+	return c.Bases, nil
 }
 
-// verifyListed passes over the files whose hashes are in checked, and adds to those.
-func (a *Archive) verifyListed(ctx context.Context, c *Chain, checked map[string]bool) error {
-	for _, b := range c.Bases {
-		hashes, err := a.filesOf(ctx, c.Name, b)
-		for _, hash := range hashes {
-			if err == nil && !checked[hash] {
-				err = a.copyFile(ctx, io.Discard, c.Name, hash)
-				checked[hash] = err == nil
-			}
+// unneeded returns the files and the segments of a chain that no base among kept needs.
+func (a *Archive) unneeded(ctx context.Context, c *Chain, kept []Base, horizon kv.Instant) (names []string, _ error) {
+	needed, known := map[string]bool{}, true
+	for _, object := range a.unlisted {
+		needed[object] = true
+	}
+	for _, b := range kept {
+		objects, err := a.filesOf(ctx, c.Name, b)
+		if unlessDamaged(err) != nil {
+			return nil, err
 		}
-		if err != nil {
-			return err
+		known = known && err == nil
+		for _, object := range objects {
+			needed[object] = true
 		}
 	}
-	return a.ReadLog(ctx, c.Name, slices.Concat(c.Runs...), func([][]byte) error { return nil })
-}
-
-// CheckGaps fails if some chain lacks a part of its log. That before its oldest base does not count, since it may be half pruned.
-func (c Catalog) CheckGaps() error {
-	for _, chain := range c {
-		runs := chain.Runs
-		for len(runs) > 1 && len(chain.Bases) > 0 && runs[1][0].After <= chain.Bases[0].Index {
-			runs = runs[1:]
-		}
-		if len(runs) > 1 {
-			return fmt.Errorf("the log of shard %d has a gap from %v to %v; the target has lost an object, or was out of reach for too long",
-				chain.Shard+1, runs[0].last().Instant, runs[1][0].Instant)
+	for _, name := range c.objects {
+		var s Segment
+		object, isFile := strings.CutPrefix(name, c.Name+filesFolder)
+		// A directory writes a segment under its name with a dot before it. One that was left so goes when the segment would.
+		isSegment := scans(strings.Replace(strings.TrimPrefix(name, c.Name+"/"), "/.", "/", 1), segmentForm, &s.After, &s.Last, &s.Instant, &s.State)
+		// Log from before the first base has keys that a restore to an earlier instant must keep.
+		passed := s.Instant < horizon && len(kept) > 0 && !slices.ContainsFunc(kept, func(b Base) bool { return s.Last >= b.Index })
+		if isFile && known && !needed[object] || isSegment && passed && s != c.End() {
+			names = append(names, name)
 		}
 	}
-	return nil
+	return names, nil
 }

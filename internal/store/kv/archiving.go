@@ -3,6 +3,7 @@ package kv
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/sleep"
@@ -29,29 +30,74 @@ type BackupTarget struct {
 // String leaves the keys out.
 func (t BackupTarget) String() string { return t.Location }
 
-// A BackupPlan is an operator's order to back the store up. The zero value orders no backup.
+// A BackupPlan is an operator's order to back the store up or, if it has no Target, to stop.
+// A manager of v0.7.0 orders a stop with the zero value.
 type BackupPlan struct {
-	// Given is when the order was given, which also tells it from the others.
+	// Given is when the order was given. Each is later than the last, and no shard goes back to an earlier one.
 	Given     Instant
 	Target    BackupTarget
 	Retention time.Duration
+	// InForce is when the managers last knew it to be the latest order, or 0. The retention
+	// counts back from then, so a server that no longer hears from them deletes nothing more.
+	InForce Instant `cbor:",omitempty"`
 }
 
-// BackupProgress is how far a shard's continuous backup has come. The zero value means that there is none.
+// Stops reports whether p orders no backup.
+func (p BackupPlan) Stops() bool { return p.Target.Location == "" }
+
+// A ShardSet has a 1 in the place of each shard that is in it, and a 0 in that of any other.
+type ShardSet string
+
+// ShardSetOf returns the set of some shards, which must be in order.
+func ShardSetOf(shards []int) (set ShardSet) {
+	for _, shard := range shards {
+		set += ShardSet(strings.Repeat("0", shard-len(set)) + "1")
+	}
+	return set
+}
+
+// List reverses ShardSetOf.
+func (s ShardSet) List() (shards []int) {
+	for shard, mark := range s {
+		if mark == '1' {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
+// BackupProgress is how far a shard's continuous backup has come.
 type BackupProgress struct {
-	Plan  Instant // as in BackupPlan.Given
-	Chain string
-	// The target has the log after the entry From, up to the entry Index and the commit at Instant.
+	// Plan, Target and Retention are those of the last order that the shard took. A stop has no Target, nor has a row of v0.7.0.
+	Plan      Instant
+	Target    string        `cbor:",omitempty"`
+	Retention time.Duration `cbor:",omitempty"`
+	// Chain is the one that it is adding to, and Paused the one that it left at a stop.
+	Chain  string
+	Paused string `cbor:",omitempty"`
+	// Origin names the replica group and the lineage whose log the chain copies. In v0.7.0 the chain's name did.
+	Origin string `cbor:",omitempty"`
+	// The target has the log after the entry From, up to the entry Index and the commit at Instant. Its last segment follows the entry After.
 	From, Index uint64
+	After       uint64 `cbor:",omitempty"`
 	Instant     Instant
 	// Base is the instant of the last base from which that log goes on, or 0. Logged counts the log's bytes since.
-	Base   Instant
-	Logged int64
+	// The first segment that it may need follows the entry BaseAfter.
+	Base      Instant
+	BaseAfter uint64 `cbor:",omitempty"`
+	Logged    int64
+	// Needs has the shards that the chain last said to have records.
+	Needs ShardSet `cbor:",omitempty"`
 	// Ended means that the target has the commit with which a removed shard gave up its last slot. It ships nothing more.
 	Ended bool `cbor:",omitempty"`
+	// Damage says what the target was found to have lost, until a new base makes up for it.
+	Damage string `cbor:",omitempty"`
 	// Problem says why the last upload failed.
 	Problem string `cbor:",omitempty"`
 }
+
+// Stopped reports whether the shard's last order, if any, was to make no backup.
+func (p BackupProgress) Stopped() bool { return p.Target == "" && p.Chain == "" }
 
 // RequireEmbedded fails unless every shard of m can have a continuous backup, or be restored from one. All their servers must answer.
 func (c *Client) RequireEmbedded(ctx context.Context, m *Map) error {

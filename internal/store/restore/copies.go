@@ -59,7 +59,7 @@ func (c *shardCopy) change(edit func(*shard.Batch) error) error {
 // Fetch builds the store as of an instant, or the latest one if that is 0, in a new directory within scratch.
 func Fetch(ctx context.Context, from *archive.Archive, catalog archive.Catalog, at kv.Instant, scratch string) (*Past, error) {
 	if at = cmp.Or(at, catalog.Latest()); at == 0 {
-		return nil, errors.New("the backup does not have the files of every shard yet")
+		return nil, fmt.Errorf("the backup does not have the files of every shard yet; it has %v", catalog.Windows())
 	}
 	dir, err := os.MkdirTemp(scratch, "placewell-restore-")
 	if err != nil {
@@ -70,7 +70,7 @@ func Fetch(ctx context.Context, from *archive.Archive, catalog archive.Catalog, 
 	for i := range sources {
 		p.copies[i] = new(shardCopy)
 	}
-	err = p.each(ctx, func(ctx context.Context, i int, c *shardCopy) error { return p.fetch(ctx, c, sources[i]) })
+	err = p.each(ctx, func(ctx context.Context, i int, c *shardCopy) error { return p.fetchSound(ctx, c, sources[i]) })
 	if err == nil {
 		err = p.assignSlots(catalog)
 	}
@@ -116,6 +116,19 @@ func (p *Past) each(ctx context.Context, f func(ctx context.Context, i int, c *s
 
 func (p *Past) dirOf(shard int) string { return filepath.Join(p.dir, strconv.Itoa(shard+1)) }
 
+// fetchSound goes back to an earlier base, and replays more log, if a base is damaged.
+func (p *Past) fetchSound(ctx context.Context, c *shardCopy, from archive.Source) error {
+	err := p.fetch(ctx, c, from)
+	earlier, exists := from.Earlier(p.At)
+	if !exists || !errors.Is(err, archive.ErrDamaged) || c.Offline != nil {
+		return err // Damage to the log, which comes after the files are opened, would be met again.
+	}
+	if err := os.RemoveAll(p.dirOf(from.Shard)); err != nil {
+		return err
+	}
+	return p.fetchSound(ctx, c, earlier)
+}
+
 func (p *Past) fetch(ctx context.Context, c *shardCopy, from archive.Source) (err error) {
 	c.Offline, err = embedded.OpenOffline(p.dirOf(from.Shard), func(files string) error {
 		return p.archive.FetchBase(ctx, from.Name, from.Base, files)
@@ -147,6 +160,8 @@ func (p *Past) assignSlots(catalog archive.Catalog) error {
 		c.holds = c.view().Holdings().Owned
 		missing = shard.Without(missing, c.holds)
 	}
+	// A slot that has been released may have been written to since, by a shard that the backup lacks.
+	doubtful := len(missing) > 0 && !catalog.Restores(p.At)
 	for _, c := range p.copies {
 		granted := shard.Without(shard.Without(c.was.Keeps, c.holds), missing)
 		c.holds = shard.Without(c.was.Keeps, granted)
@@ -161,7 +176,7 @@ func (p *Past) assignSlots(catalog archive.Catalog) error {
 			}
 		}
 	}
-	if len(missing) > 0 {
+	if len(missing) > 0 || doubtful {
 		return fmt.Errorf("the backup does not have every shard as of %v; it has %v, and no shard for the first seconds after it was added", p.At, catalog.Windows())
 	}
 	return nil

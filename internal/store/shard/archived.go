@@ -24,6 +24,12 @@ func ParseProgress(row []byte) (p kv.BackupProgress) {
 	return p
 }
 
+// HasChain reports whether the shard's commits may come to be in a continuous backup's log.
+func (v *View) HasChain() bool {
+	p := ParseProgress(v.row(ProgressKey))
+	return p.Chain != "" || p.Paused != ""
+}
+
 // NoteProgress records how far the backup has come.
 func (b *Batch) NoteProgress(p kv.BackupProgress) {
 	row, _ := cbor.Marshal(p) // Numbers and strings always encode.
@@ -53,14 +59,47 @@ func headIn(rows iter.Seq2[[]byte, []byte]) (h head) {
 }
 
 // FloorIn returns the floor of versions that is among the rows of a commit, or 0.
-func FloorIn(rows iter.Seq2[[]byte, []byte]) uint64 {
-	var s settings
+func FloorIn(rows iter.Seq2[[]byte, []byte]) uint64 { return settingsIn(rows).floor }
+
+func settingsIn(rows iter.Seq2[[]byte, []byte]) (s settings) {
 	for key, value := range rows {
 		if string(key) > settingsKey || string(key) == settingsKey && s.parse(value) == nil {
 			break
 		}
 	}
-	return s.floor
+	return s
+}
+
+// NeedsIn returns View.Needs as of the commit that wrote the given rows, or "" if that cannot have changed it.
+func NeedsIn(rows iter.Seq2[[]byte, []byte]) kv.ShardSet {
+	s := settingsIn(rows)
+	return s.needs()
+}
+
+// Needs returns the shards that may have records, as far as this one knows.
+func (v *View) Needs() kv.ShardSet { return v.settings.needs() }
+
+// needs leaves out a shard that is being added, until this one has released a slot to it.
+func (s *settings) needs() kv.ShardSet {
+	if s.shards == nil {
+		return ""
+	}
+	shards, newest := s.shards.Present(), len(s.shards.Shards)-1
+	if s.shards.Adding(newest) && newest != s.index && !s.releasedTo(newest) {
+		shards = shards[:len(shards)-1]
+	}
+	return kv.ShardSetOf(shards)
+}
+
+func (s *settings) releasedTo(taker int) bool {
+	for from := 0; from < kv.Slots; {
+		run := s.shards.RunOf(from)
+		if run.Giver == s.index && run.Owner == taker && len(spans{{From: from, To: run.To}}.without(s.owned...)) > 0 {
+			return true
+		}
+		from = run.To
+	}
+	return false
 }
 
 // WrittenIn appends the records of a space that are among the rows of a commit. It gives
@@ -99,7 +138,8 @@ func (b *Batch) Adopt(want kv.Settings, mark kv.RestoreMark, seal []byte) {
 	b.saveSettings()
 	b.saveGeneration()
 	b.markRestore(mark)
-	b.set(ProgressKey, nil)
+	was := ParseProgress(b.row(ProgressKey))
+	b.NoteProgress(kv.BackupProgress{Plan: was.Plan, Target: was.Target, Retention: was.Retention})
 	b.set(sealKey, seal)
 	b.drop(changeTag, after(changeTag))
 	for _, row := range b.scan(incomingTag, after(incomingTag), kv.MaxShards) {

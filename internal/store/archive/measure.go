@@ -1,0 +1,170 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// This file decides which instants a catalog can restore. Pruning, verifying and a restore's default all go by it.
+
+// A Source is a base and all the log that goes on from it. It gives its shard as of any instant between their two.
+type Source struct {
+	*Chain
+	Base Base
+	Log  Run
+}
+
+// Reach returns the last instant that s can give.
+func (s Source) Reach() kv.Instant { return s.Log.last().Instant }
+
+func (s Source) gives(at kv.Instant) bool { return s.Base.Instant <= at && at <= s.Reach() }
+
+// Earlier returns the source of the same chain that gives an instant from the base before, if there is one.
+func (s Source) Earlier(at kv.Instant) (earlier Source, exists bool) {
+	for _, other := range s.sources {
+		if other.gives(at) && other.Base.Instant < s.Base.Instant {
+			earlier, exists = other, true
+		}
+	}
+	return earlier, exists
+}
+
+func (c *Chain) findSources() (all []Source) {
+	for _, b := range c.Bases {
+		for _, run := range c.Runs {
+			first := slices.IndexFunc(run, func(s Segment) bool { return s.Last >= b.Index })
+			if first >= 0 && run[0].After <= b.Index && run.last().Instant >= b.Instant {
+				all = append(all, Source{c, b, run[first:]})
+			}
+		}
+	}
+	return all
+}
+
+// sources returns them all, by the instants of their bases.
+func (c Catalog) sources() (all []Source) {
+	for _, chain := range c {
+		all = append(all, chain.sources...)
+	}
+	slices.SortFunc(all, func(a, b Source) int { return cmp.Compare(a.Base.Instant, b.Base.Instant) })
+	return all
+}
+
+// lastStore returns the store that the target belongs to. Only v0.7.0 let an earlier one share it.
+func (c Catalog) lastStore() (store uint64) {
+	for _, chain := range c {
+		store = max(store, chain.Store)
+	}
+	return store
+}
+
+// At returns, for each shard that can be given as of an instant, the source with the least log to replay.
+func (c Catalog) At(at kv.Instant) map[int]Source {
+	var store uint64
+	chosen := map[int]Source{}
+	for _, s := range c.sources() {
+		if s.Base.Instant <= at && s.Store > store {
+			store = s.Store
+			clear(chosen) // A store that was given up may have run on beside its successor, and beyond it.
+		}
+		if s.Store == store && s.gives(at) {
+			chosen[s.Shard] = s
+		}
+	}
+	return chosen
+}
+
+// A Window is a stretch of time to any instant of which one shard can be restored.
+type Window struct {
+	*Chain
+	From, To kv.Instant
+}
+
+func (w Window) String() string {
+	return fmt.Sprintf("shard %d from %v to %v", w.Shard+1, w.From, w.To)
+}
+
+// Windows returns them all, oldest first.
+func (c Catalog) Windows() (windows []Window) {
+	for _, s := range c.sources() {
+		if !slices.ContainsFunc(windows, func(w Window) bool { return w.Chain == s.Chain && w.To == s.Reach() }) {
+			windows = append(windows, Window{s.Chain, s.Base.Instant, s.Reach()})
+		}
+	}
+	return windows
+}
+
+// A need says that, from an instant on, a chain's shard can be restored only together with some others.
+type need struct {
+	from   kv.Instant
+	shards kv.ShardSet
+}
+
+// NoteNeed records which shards have records from an instant on, as a chain's shard knows. A shard that
+// never reaches the target cannot say so itself. It must be called before any segment with that instant is put.
+func (a *Archive) NoteNeed(ctx context.Context, chain string, from kv.Instant, shards kv.ShardSet) error {
+	return a.putPacked(ctx, chain+"/"+fmt.Sprintf(needForm, from, shards), nil)
+}
+
+// neededWith returns the shards without which a chain's cannot be restored to an instant.
+func (c Catalog) neededWith(chain *Chain, at kv.Instant) (shards []int) {
+	for _, n := range slices.Backward(chain.needs) {
+		if n.from <= at {
+			return n.shards.List()
+		}
+	}
+	// v0.7.0 made no notes, so its chains need every shard that had had a base.
+	for _, other := range c {
+		if other.Store == chain.Store && len(other.sources) > 0 && other.sources[0].Base.Instant <= at {
+			shards = append(shards, other.Shard)
+		}
+	}
+	return shards
+}
+
+// removedBy reports whether a shard had left a store by an instant.
+func (c Catalog) removedBy(store uint64, shard int, at kv.Instant) bool {
+	return slices.ContainsFunc(c, func(other *Chain) bool {
+		return other.Store == store && other.Shard == shard && other.End().State == Vacant && other.End().Instant <= at
+	})
+}
+
+// Restores reports whether every shard that had records at an instant can be given as of it.
+func (c Catalog) Restores(at kv.Instant) bool {
+	given := c.At(at)
+	for _, s := range given {
+		lacks := func(shard int) bool { return given[shard].Chain == nil && !c.removedBy(s.Store, shard, at) }
+		if slices.ContainsFunc(c.neededWith(s.Chain, at), lacks) {
+			return false
+		}
+	}
+	return len(given) > 0
+}
+
+// Latest is the backup's measure: the last instant to which it restores the store, or 0.
+func (c Catalog) Latest() kv.Instant { return c.latestBy(math.MaxUint64) }
+
+// latestBy is Latest among the instants up to a limit.
+func (c Catalog) latestBy(limit kv.Instant) kv.Instant {
+	last := c.lastStore()
+	c = slices.DeleteFunc(slices.Clone(c), func(chain *Chain) bool { return chain.Store != last })
+	candidates := []kv.Instant{limit}
+	for _, w := range c.Windows() {
+		candidates = append(candidates, w.From-1, w.To)
+		for _, n := range w.needs {
+			candidates = append(candidates, n.from-1)
+		}
+	}
+	slices.Sort(candidates)
+	for _, at := range slices.Backward(slices.Compact(candidates)) {
+		if at <= limit && c.Restores(at) {
+			return at
+		}
+	}
+	return 0
+}

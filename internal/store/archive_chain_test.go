@@ -1,0 +1,105 @@
+package store_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/pki"
+)
+
+func TestAShardThatReturnsWithOldDisksBeginsAnotherChain(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	s, snapshot := c.addShard(1, "")[0], c.dir+"/snapshot"
+	a := c.startBackup(c.backupDirectory())
+	s.stop()
+	must.Pass(t, os.CopyFS(snapshot, os.DirFS(s.config.Dir)))
+	s.start()
+	undone := fill(t, c.store(), "undone", 300)
+	before, former := a.awaitShipped(), a.progress(0).Chain
+	s.stop()
+	must.Pass(t, os.RemoveAll(s.config.Dir))
+	must.Pass(t, os.Rename(snapshot, s.config.Dir))
+	s.start()
+	must.Eventually(t, "the shard has another chain", func() bool { p := a.progress(0); return p.Chain != former && p.Base != 0 })
+	later := fill(t, c.store(), "later", 20)
+	if got := contents(t, a.tablesAt(a.awaitShipped(), "later"), "later"); len(got) != len(later) {
+		t.Errorf("%d of the %d later records are restored", len(got), len(later))
+	}
+	if got := contents(t, a.tablesAt(before, "undone"), "undone"); len(got) != len(undone) {
+		t.Errorf("%d of the %d records that the disks lost are restored", len(got), len(undone))
+	}
+}
+
+func TestAShardMakesUpForWhatTheTargetLoses(t *testing.T) {
+	t.Parallel()
+	for _, folder := range []string{"files", "log"} {
+		t.Run(folder, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t)
+			c.addShard(1, "")
+			a, r := c.startBackup(c.backupDirectory()), &rounds{t: t, client: c.client(pki.Process)}
+			r.run(1)
+			was := a.progress(0)
+			must.Pass(t, os.Rename(filepath.Join(a.plan.Target.Location, was.Chain, folder), c.dir+"/lost"))
+			must.Eventually(t, "the shard has another base", func() bool { return a.progress(0).Base > was.Base })
+			wantValues(t, a.tablesAt(a.awaitShipped(), "rounds"), "1", roundKeys()...)
+		})
+	}
+}
+
+func TestARestoreGoesBackToTheBaseBeforeADamagedOne(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	s := c.addShard(1, "")[0]
+	a, r := c.startBackup(c.backupDirectory()), &rounds{t: t, client: c.client(pki.Process)}
+	r.run(1)
+	first := a.progress(0).Base
+	a.plan.Given++
+	must.Eventually(t, "the shard has another base", func() bool { return a.progress(0).Base > first })
+	a.awaitShipped()
+	s.stop()
+	last := a.catalog().At(a.catalog().Latest())[0]
+	must.Pass(t, os.WriteFile(fmt.Sprintf("%s/%s/bases/%d-%d", a.plan.Target, last.Name, last.Base.Index, last.Base.Instant), nil, 0o600))
+	wantValues(t, a.tablesAt(0, "rounds"), "1", roundKeys()...)
+}
+
+// A server that was paused during the stop still has the plan when it comes to lead.
+func TestAShardRefusesAPlanFromBeforeItsStop(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	s := c.addShard(1, "")[0]
+	c.addShard(1, "")
+	a := c.startBackup(c.backupDirectory())
+	must.Pass(t, c.manager.PlanBackup(t.Context(), s.config.Address, kv.BackupPlan{Given: a.plan.Given + 1}))
+	must.Eventually(t, "the backup has stopped", func() bool { p := a.progress(0); return p.Plan > a.plan.Given && p.Stopped() })
+	s.stop()
+	s.start()
+	must.Eventually(t, "the shard answers", func() bool { return a.progress(0).Plan != 0 })
+	soon := kv.InstantOf(time.Now().Add(2 * time.Second))
+	must.Eventually(t, "the other shard has shipped twice", func() bool {
+		if p := a.progress(0); !p.Stopped() {
+			t.Fatalf("the stopped shard ships again: %+v", p)
+		}
+		return a.progress(1).Instant > soon
+	})
+}
+
+func TestTheDefaultInstantIsFromBeforeAnAddedShardThatNeverShipped(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.addShard(1, "")
+	a := c.startBackup(c.backupDirectory())
+	kept := fill(t, c.store(), "kept", 50)
+	c.addShard(1, "")
+	now := kv.InstantOf(time.Now())
+	must.Eventually(t, "the first shard has shipped the move", func() bool { return a.progress(0).Instant > now })
+	if got := contents(t, a.tablesAt(0, "kept"), "kept"); len(got) != len(kept) {
+		t.Errorf("%d of %d records are restored", len(got), len(kept))
+	}
+}

@@ -1,0 +1,144 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"slices"
+
+	"github.com/placewell/placewell/internal/replica"
+	"github.com/placewell/placewell/internal/store/archive"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// A chain copies one history of one shard to one target. So a leader adds to a chain only with proof that
+// the chain ends, in this target, with a commit of its own log. Without proof it begins another, from a new base.
+
+// formerSegment is more entries than a second has. It stands in for the length of a last segment that v0.7.0 did not note.
+const formerSegment = 1 << 13
+
+var errChainLost = errors.New("the target has lost the end of the shard's log")
+
+// resume takes up the progress that the shard has committed, unless that was for the log of another origin.
+func (s *shipper) resume(in kv.Inspection, origin string) {
+	s.owner = archive.Owner{Cluster: s.backups.cluster, Store: in.Settings.Map.Store()}
+	p := in.Backup
+	p.Chain, p.Paused = cmp.Or(p.Chain, p.Paused), ""
+	if p.Plan != s.plan.Given {
+		p.Base, p.Damage = 0, ""
+	}
+	p.Plan, p.Target, p.Retention = s.plan.Given, s.plan.Target.Location, s.plan.Retention
+	was := cmp.Or(p.Origin, p.Chain)
+	p.Origin = origin
+	s.progress = p
+	if was != origin {
+		s.beginChain(in.Settings)
+	}
+}
+
+// beginChain draws no random name, so the leaders of a stopped shard, which can commit none, all choose the same.
+func (s *shipper) beginChain(settings kv.Settings) {
+	// A shard that was added or restored may have served already, and a restore to an earlier instant needs the keys of those requests.
+	start := s.group.LogStart()
+	s.update(func(p *kv.BackupProgress) {
+		number := fnv.New64a()
+		fmt.Fprint(number, p.Origin, p.Chain, uint64(p.Plan))
+		*p = kv.BackupProgress{
+			Plan: p.Plan, Target: p.Target, Retention: p.Retention, Origin: p.Origin, Damage: p.Damage,
+			Chain: archive.ChainName(settings, number.Sum64(), 0), From: start, Index: start,
+		}
+	})
+}
+
+// join makes sure that the shipper's chain is one that it may add to.
+func (s *shipper) join(ctx context.Context, settings kv.Settings) error {
+	if err := s.checkClaim(ctx); err != nil {
+		return err
+	}
+	for {
+		p := s.state()
+		chain, err := s.archive.LogFrom(ctx, p.Chain, cmp.Or(p.After, p.Index-min(p.Index, formerSegment)))
+		if err != nil {
+			return err
+		}
+		lost := p.Instant != 0 && chain.End().Last < p.Index
+		if lost && p.Base != 0 {
+			s.noteDamage(errChainLost)
+		}
+		if !lost {
+			if own, err := s.hasEndOf(ctx, chain); own || err != nil {
+				return err
+			}
+			s.log.Warn("the continuous backup has commits that this shard's log lacks, so it goes on in a new chain", "until", chain.End().Instant)
+		}
+		s.beginChain(settings)
+	}
+}
+
+// hasEndOf reports whether the shard's log reaches the end of a chain, and has its last command. No two commands are alike.
+func (s *shipper) hasEndOf(ctx context.Context, chain *archive.Chain) (bool, error) {
+	p, end := s.state(), chain.End()
+	if end.Last <= p.Index {
+		return end == archive.Segment{} || end.Last == p.Index && end.Instant == p.Instant, nil
+	}
+	var wanted []byte
+	if end.Instant != p.Instant {
+		log := chain.Runs[len(chain.Runs)-1].Through(end.Instant)
+		err := s.archive.ReadLog(ctx, p.Chain, log[len(log)-1:], func(commands [][]byte) error {
+			if len(commands) == 0 {
+				return archive.ErrDamaged // The segment with the command is lost.
+			}
+			wanted = commands[len(commands)-1]
+			return nil
+		})
+		if errors.Is(err, archive.ErrDamaged) {
+			s.noteDamage(err)
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+	}
+	found := wanted == nil
+	for after := p.Index; after < end.Last; {
+		commands, last, err := s.commands(after)
+		switch {
+		case errors.Is(err, replica.ErrTrimmed):
+			return false, nil
+		case err != nil || last <= after:
+			return false, err
+		}
+		found = found || slices.ContainsFunc(commands, func(c []byte) bool { return bytes.Equal(c, wanted) })
+		after = last
+	}
+	return found, nil
+}
+
+// commands is replica.Group.Commands, for which a file that is trimmed while it is read would be an error of the disk.
+func (s *shipper) commands(after uint64) (commands [][]byte, last uint64, err error) {
+	commands, last, err = s.group.Commands(after)
+	if err != nil && after < s.group.LogStart() {
+		err = replica.ErrTrimmed
+	}
+	return commands, last, err
+}
+
+// checkTarget fails unless the target is still the store's, and still the one that took the last segment.
+func (s *shipper) checkTarget(ctx context.Context, chain string) error {
+	if err := s.checkClaim(ctx); err != nil || s.last == (archive.Segment{}) {
+		return err
+	}
+	err := s.archive.CheckHas(ctx, chain, s.last)
+	if errors.Is(err, archive.ErrDamaged) {
+		return errChainLost
+	}
+	return err
+}
+
+// noteDamage has the backup show a problem, and no instant, until a new base has been shipped.
+func (s *shipper) noteDamage(err error) {
+	s.log.Error("the continuous backup is damaged, and goes on from a new base; `placewell backup verify` shows what is left", "error", err)
+	s.update(func(p *kv.BackupProgress) { p.Base, p.Damage = 0, textOf(err) })
+}
