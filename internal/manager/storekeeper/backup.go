@@ -1,9 +1,9 @@
 package storekeeper
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -17,11 +17,23 @@ import (
 
 // The managers keep the plan of the continuous backup, and repeat it to every store server. So a server that
 // has restarted, or has just been given a seat, needs no flag, and the target's keys are on no store's disk.
+//
+// Only an operator gives an order, and a stop is one too. The shards keep the date of the last, and refuse any earlier
+// one. So managers that have gone back in time, or have no plan at all, cannot stop, move or shorten a backup.
 
-const backupKey = records.Key[storedPlan]("backup-plan")
+const (
+	backupKey = records.Key[storedPlan]("backup-plan")
+	// doubtedPlanKey is set from a restore of the managers until every shard has shown that it knows no later order.
+	doubtedPlanKey = records.Key[bool]("backup-plan-doubted")
+)
 
-// backupLate is the age at which a backup is a problem. It leaves room for an election, and for a look that is a few seconds old.
-const backupLate = 10 * time.Second
+var (
+	errOtherStore   = errors.New("it was started for another store; run `placewell backup start` with an empty target")
+	errOtherKey     = errors.New("it was started under another manager.json; run `placewell backup start` with an empty target")
+	errTakenBack    = errors.New("it was stopped when the store was forgotten; run `placewell backup start` again")
+	errLaterOrder   = errors.New("the managers have lost its last order, so nothing is pruned, and a server that restarts ships nothing; run `placewell backup start` again")
+	errDoubtedOrder = errors.New("the managers were restored, and no shard has confirmed that this was the last order; run `placewell backup start` again")
+)
 
 type storedPlan struct {
 	// Store is the only one that the plan is for. A drill that restores the managers beside the
@@ -30,43 +42,102 @@ type storedPlan struct {
 	// Plan has no secret key. Sealed is that key, under the managers' credential.
 	Plan   kv.BackupPlan
 	Sealed []byte
+	// Stop is the date of an order to stop, and Plan is then zero.
+	Stop kv.Instant `cbor:",omitempty"`
+	// Servers are those that were last given the plan.
+	Servers []string `cbor:",omitempty"`
+	// Forgotten has the servers of forgotten stores that are yet to be told to stop, each with the date of that order.
+	Forgotten map[string]kv.Instant `cbor:",omitempty"`
 }
+
+func (s storedPlan) given() kv.Instant { return max(s.Plan.Given, s.Stop) }
+
+// DoubtBackupPlan returns the write for a log that may have lost orders.
+func DoubtBackupPlan() records.Write { return doubtedPlanKey.Set(true) }
 
 // PlanBackup serves admin.OpPlanBackup.
 func (k *Keeper) PlanBackup(ctx context.Context, plan kv.BackupPlan) (none struct{}, _ error) {
 	defer k.work.Ring()
 	shards := k.shards.Load()
 	switch {
-	case plan == kv.BackupPlan{}:
-		return none, k.leader.Commit(backupKey.Delete())
+	case plan.Stops():
 	case shards == nil:
 		return none, errors.New("the cluster has no store")
+	default:
+		if err := k.client.RequireEmbedded(ctx, shards); err != nil {
+			return none, errors.New(err.Error()) // A refusal would be repeated without end.
+		}
 	}
-	if err := k.client.RequireEmbedded(ctx, shards); err != nil {
-		return none, errors.New(err.Error()) // A refusal would be repeated without end.
+	topology, err := k.Discover(ctx)
+	if err != nil {
+		return none, err
 	}
-	sealed := k.leader.Authority.Seal([]byte(plan.Target.SecretKey))
-	plan.Given, plan.Target.SecretKey = kv.InstantOf(time.Now()), ""
-	return none, k.leader.Commit(backupKey.Set(storedPlan{shards.Store(), plan, sealed}))
+	k.backup.planning.Lock()
+	defer k.backup.planning.Unlock()
+	old, err := backupKey.Get(k.leader.Log())
+	if err != nil {
+		return none, err
+	}
+	// The date just after an order's is kept for the stop that follows if its store is forgotten.
+	given := max(kv.InstantOf(time.Now()), old.given()+2, lastOrder(topology).Plan+2)
+	next := storedPlan{Stop: given, Forgotten: old.Forgotten}
+	if !plan.Stops() {
+		next.Store, next.Sealed, next.Stop = shards.Store(), k.leader.Authority.Seal([]byte(plan.Target.SecretKey)), 0
+		plan.Target.SecretKey = ""
+		next.Plan, next.Servers = kv.BackupPlan{Given: given, Target: plan.Target, Retention: plan.Retention}, slices.Concat(shards.Shards...)
+	}
+	return none, k.leader.Commit(backupKey.Set(next), doubtedPlanKey.Delete())
 }
 
-// backupPlan returns the plan, which is zero if there is none. An error says why it cannot be carried out.
-func (k *Keeper) backupPlan(shards *kv.Map) (kv.BackupPlan, error) {
-	stored, err := backupKey.Get(k.leader.Log())
-	if err != nil || stored.Plan.Given == 0 {
+// lastOrder returns the progress of a shard that knows of no earlier order than any other.
+func lastOrder(topology *kv.Topology) (last kv.BackupProgress) {
+	for _, in := range topology.Shards {
+		if in.Backup.Plan > last.Plan {
+			last = in.Backup
+		}
+	}
+	return last
+}
+
+// backupPlan returns the last order that the managers or a shard know of, which is zero if there is none.
+// An error says why it cannot be given out.
+func (k *Keeper) backupPlan(topology *kv.Topology) (kv.BackupPlan, error) {
+	now := kv.InstantOf(time.Now()) // It is read first, in case the process is paused.
+	doubted, err1 := doubtedPlanKey.Get(k.leader.Log())
+	stored, err2 := backupKey.Get(k.leader.Log())
+	plan, last := stored.Plan, lastOrder(topology)
+	obeys := func(in kv.Inspection) bool { return in.Backup.Plan == plan.Given && in.Backup.Chain != "" }
+	switch err := errors.Join(err1, err2); {
+	case err != nil:
 		return kv.BackupPlan{}, err
+	case !plan.Stops() && last.Plan == plan.Given+1:
+		return plan, errTakenBack
+	case last.Plan > stored.given() && last.Stopped():
+		return kv.BackupPlan{Given: last.Plan}, nil
+	case last.Plan > stored.given():
+		target := kv.BackupTarget{Location: cmp.Or(last.Target, "an unknown target")}
+		return kv.BackupPlan{Given: last.Plan, Target: target, Retention: last.Retention}, errLaterOrder
+	case plan.Stops():
+		return kv.BackupPlan{Given: stored.Stop}, nil
+	case stored.Store != topology.Map.Store():
+		return plan, errOtherStore
 	}
 	secret, err := k.leader.Authority.Unseal(stored.Sealed)
-	if err != nil || stored.Store != shards.Store() {
-		return stored.Plan, errors.New("it was started for another store, or under another manager.json; run `placewell backup start` again")
+	switch {
+	case err != nil:
+		return plan, errOtherKey
+	case !doubted:
+		plan.InForce = now
+	case !slices.ContainsFunc(topology.Shards, obeys):
+		return plan, errDoubtedOrder
 	}
-	stored.Plan.Target.SecretKey = string(secret)
-	return stored.Plan, nil
+	plan.Target.SecretKey = string(secret)
+	return plan, nil
 }
 
 // checkBackedUp refuses a new shard that would end the continuous backup, given one of its servers.
 func (k *Keeper) checkBackedUp(ctx context.Context, next *kv.Map, server string) error {
-	if plan, err := k.backupPlan(next); plan.Given != 0 && err == nil {
+	if plan, err := k.backupPlan(&kv.Topology{Map: next}); !plan.Stops() && err == nil {
 		if d, _ := k.client.Describe(ctx, server); d.Database != "" { // It has just answered a probe.
 			return errors.New("a PostgreSQL shard cannot be part of the continuous backup; run `placewell backup stop` first")
 		}
@@ -74,74 +145,84 @@ func (k *Keeper) checkBackedUp(ctx context.Context, next *kv.Map, server string)
 	return nil
 }
 
-// spreadBackupPlan gives every server the plan. If there is none, it says so to the servers of shards that think otherwise.
+// spreadBackupPlan gives every server the last order, and takes the backup's measure.
 func (k *Keeper) spreadBackupPlan(ctx context.Context) error {
 	topology := k.latest()
-	if topology == nil || topology.Map == nil {
+	if topology == nil {
 		return nil
 	}
-	plan, err := k.backupPlan(topology.Map)
+	forgotten, err := k.followStore(topology)
 	if err != nil {
-		return nil //nolint:nilerr // Status shows it.
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, lookEvery)
 	defer cancel()
 	var calls sync.WaitGroup
-	for i, in := range topology.Shards {
-		for _, address := range topology.Map.Shards[i] {
-			if plan.Given != 0 || in.Backup.Plan != 0 {
-				// A server that is away needs no plan, and a shard that has none shows in the backup's age.
-				calls.Go(func() { _ = k.client.PlanBackup(ctx, address, plan) })
+	defer calls.Wait()
+	for address, given := range forgotten {
+		calls.Go(func() {
+			if k.client.PlanBackup(ctx, address, kv.BackupPlan{Given: given}) == nil {
+				k.backup.told.Store(address, given)
 			}
+		})
+	}
+	if topology.Map == nil {
+		return nil
+	}
+	if plan, err := k.backupPlan(topology); err == nil && plan.Given != 0 { // Status shows the error.
+		for _, address := range slices.Concat(topology.Map.Shards...) {
+			// A server that is away needs no plan, and a shard that has none shows in the backup's age.
+			calls.Go(func() { _ = k.client.PlanBackup(ctx, address, plan) })
 		}
 	}
-	calls.Wait()
+	return k.recordBackup(topology)
+}
+
+// followStore keeps the logged plan true to the store, and returns its Forgotten.
+// Managers that doubt their plan stop no store, since they may be a rehearsal's.
+func (k *Keeper) followStore(topology *kv.Topology) (map[string]kv.Instant, error) {
+	k.backup.planning.Lock()
+	defer k.backup.planning.Unlock()
+	doubted, err1 := doubtedPlanKey.Get(k.leader.Log())
+	old, err2 := backupKey.Get(k.leader.Log())
+	if err := errors.Join(err1, err2); err != nil || topology.Map != k.shards.Load() {
+		return nil, err
+	}
+	if doubted {
+		return nil, k.confirmPlan(topology)
+	}
+	next := old
+	next.Forgotten = map[string]kv.Instant{}
+	for address, given := range old.Forgotten {
+		if told, _ := k.backup.told.Load(address); told != given {
+			next.Forgotten[address] = given
+		}
+	}
+	switch {
+	case old.Plan.Stops():
+	case topology.Map != nil && topology.Map.Store() == old.Store:
+		next.Servers = slices.Concat(topology.Map.Shards...)
+	default:
+		for _, address := range old.Servers {
+			next.Forgotten[address] = old.Plan.Given + 1
+		}
+		next.Servers = nil
+	}
+	if slices.Equal(next.Servers, old.Servers) && maps.Equal(next.Forgotten, old.Forgotten) {
+		return next.Forgotten, nil
+	}
+	return next.Forgotten, k.leader.Commit(backupKey.Set(next))
+}
+
+// confirmPlan ends the doubt about a plan that a shard obeys, once all have answered and none knows better.
+func (k *Keeper) confirmPlan(topology *kv.Topology) error {
+	if topology.Map == nil || topology.Silence() != "" {
+		return nil
+	}
+	if plan, err := k.backupPlan(topology); err == nil && !plan.Stops() {
+		return k.leader.Commit(doubtedPlanKey.Delete())
+	}
 	return nil
-}
-
-// backupHealth returns nil if no continuous backup is planned.
-func (k *Keeper) backupHealth(topology *kv.Topology) *admin.BackupHealth {
-	if topology == nil || topology.Map == nil {
-		return nil
-	}
-	plan, err := k.backupPlan(topology.Map)
-	if plan.Given == 0 {
-		return nil
-	}
-	h := judgeBackup(plan, topology, time.Now())
-	if err != nil {
-		h.Problem = err.Error()
-	}
-	return h
-}
-
-func judgeBackup(plan kv.BackupPlan, topology *kv.Topology, now time.Time) *admin.BackupHealth {
-	h := &admin.BackupHealth{Target: plan.Target.Location, Retention: plan.Retention.String()}
-	for _, i := range topology.Map.Present() {
-		in := topology.Shards[i]
-		if !in.Answered() || in.Held || in.Stopped || in.Backup.Ended {
-			continue // It commits nothing, and is reported for itself.
-		}
-		logged, restorable := plan.Given, plan.Given
-		if in.Backup.Plan == plan.Given {
-			logged = max(logged, in.Backup.Instant)
-		}
-		if in.Backup.Plan == plan.Given && in.Backup.Base != 0 {
-			restorable = logged
-		} else {
-			h.Copying = true
-		}
-		h.AgeSeconds = max(h.AgeSeconds, now.Sub(restorable.Time()).Seconds())
-		switch lag := now.Sub(logged.Time()); {
-		case in.Members == nil:
-			h.Problem = topology.Name(i) + " is on PostgreSQL, which leaves continuous backup to the database's own tools"
-		case in.Backup.Plan == plan.Given && in.Backup.Problem != "":
-			h.Problem = topology.Name(i) + ": " + in.Backup.Problem
-		case lag > backupLate && h.Problem == "":
-			h.Problem = fmt.Sprintf("%s has shipped nothing that is later than %v", topology.Name(i), logged)
-		}
-	}
-	return h
 }
 
 // PermitCopy serves admin.OpPermitCopy.

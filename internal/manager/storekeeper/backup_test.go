@@ -25,7 +25,8 @@ func TestABackupIsAsOldAsItsLastRestorableInstant(t *testing.T) {
 		"old plan": {kv.BackupProgress{Plan: 1, Base: 1, Instant: ago(1)}, 600, "has shipped nothing"},
 	} {
 		in := kv.Inspection{Settings: kv.Settings{Map: shards}, Members: shards.Shards[0], Backup: c.progress}
-		h := judgeBackup(plan, &kv.Topology{Map: shards, Shards: []kv.Inspection{in}}, now)
+		topology := &kv.Topology{Map: shards, Shards: []kv.Inspection{in}}
+		h := judgeBackup(plan, topology, reach{Plan: plan.Given}.advance(topology, now), now)
 		if h.AgeSeconds != c.age || !strings.Contains(h.Problem, c.problem) || (h.Problem == "") != (c.problem == "") {
 			t.Errorf("%s: the age is %v, and the problem %q", name, h.AgeSeconds, h.Problem)
 		}

@@ -1,0 +1,140 @@
+package storekeeper
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/placewell/placewell/internal/cluster/notice"
+	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/manager/records"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// A backup is as old as the last instant that a restore would accept. The managers need not reach the target, so they take that
+// from what each shard has shipped and read back. It moves only when every shard has shipped more, and is never after archive.Catalog.Latest.
+
+const (
+	// backupLate is the age at which a backup is a problem. It leaves room for an election, and for a look that is a few seconds old.
+	backupLate = 10 * time.Second
+	// reachKey is logged every logReachEvery, for a later leader that finds a shard silent.
+	logReachEvery = 3 * time.Second
+	reachKey      = records.Key[reach]("backup-reach")
+)
+
+// A reach is the last instant to which the backup of a plan was known to restore the store, or 0.
+// Seen is when it last moved, by the managers' clock, since instants may run ahead of that.
+type reach struct{ Plan, Instant, Seen kv.Instant }
+
+// backupState is what a Keeper has in memory of the continuous backup.
+type backupState struct {
+	// planning is held from reading the stored plan until its successor is logged.
+	planning sync.Mutex
+	// told has the entries of storedPlan.Forgotten whose servers have answered.
+	told sync.Map
+
+	measuring sync.Mutex
+	reach     reach
+}
+
+// advance returns the reach that follows r, by the shards' accounts.
+func (r reach) advance(topology *kv.Topology, now time.Time) reach {
+	from, to := kv.Instant(0), kv.Instant(math.MaxUint64)
+	for _, i := range topology.Map.Present() {
+		switch p := topology.Shards[i].Backup; {
+		case p.Damage != "":
+			return reach{Plan: r.Plan}
+		case p.Ended:
+		case p.Plan != r.Plan || p.Base == 0:
+			to = 0
+		default:
+			from, to = max(from, p.Base), min(to, p.Instant)
+		}
+	}
+	if from != 0 && from <= to && to > r.Instant {
+		r.Instant, r.Seen = to, kv.InstantOf(now)
+	}
+	return r
+}
+
+func (k *Keeper) measureBackup(plan kv.BackupPlan, topology *kv.Topology) reach {
+	b := &k.backup
+	b.measuring.Lock()
+	defer b.measuring.Unlock()
+	if b.reach.Plan != plan.Given {
+		b.reach, _ = reachKey.Get(k.leader.Log()) // Without it, the backup only looks older.
+	}
+	if b.reach.Plan != plan.Given {
+		b.reach = reach{Plan: plan.Given}
+	}
+	b.reach = b.reach.advance(topology, time.Now())
+	return b.reach
+}
+
+// recordBackup lists a problem among the conditions, and logs the reach when that is due.
+func (k *Keeper) recordBackup(topology *kv.Topology) error {
+	failing := notice.Subject{Kind: "backup_failing"}
+	if h := k.backupHealth(topology); h != nil && h.Problem != "" {
+		k.leader.Notices.Raise(failing, "the continuous backup is failing or late")
+	} else {
+		k.leader.Notices.Clear(failing)
+	}
+	plan, _ := k.backupPlan(topology) // The shards may still carry out one that cannot be given out.
+	if plan.Stops() {
+		return nil
+	}
+	now := k.measureBackup(plan, topology)
+	logged, _ := reachKey.Get(k.leader.Log()) // It is replaced.
+	if logged.Plan == now.Plan && now.Seen.Time().Sub(logged.Seen.Time()).Abs() < logReachEvery {
+		return nil
+	}
+	return k.leader.Commit(reachKey.Set(now))
+}
+
+// backupHealth returns nil if no continuous backup is planned.
+func (k *Keeper) backupHealth(topology *kv.Topology) *admin.BackupHealth {
+	shards := k.shards.Load()
+	if shards == nil {
+		return nil
+	}
+	if topology == nil || topology.Map == nil {
+		topology = &kv.Topology{Map: shards, Shards: make([]kv.Inspection, len(shards.Shards))} // None has been asked yet.
+	}
+	plan, err := k.backupPlan(topology)
+	if plan.Stops() {
+		return nil
+	}
+	h := judgeBackup(plan, topology, k.measureBackup(plan, topology), time.Now())
+	if err != nil {
+		h.Problem = err.Error()
+	}
+	return h
+}
+
+func judgeBackup(plan kv.BackupPlan, topology *kv.Topology, restorable reach, now time.Time) *admin.BackupHealth {
+	since := cmp.Or(min(restorable.Instant, restorable.Seen), plan.Given)
+	h := &admin.BackupHealth{
+		Target: plan.Target.Location, Retention: plan.Retention.String(),
+		AgeSeconds: max(now.Sub(since.Time()), 0).Seconds(), Copying: restorable.Instant == 0,
+	}
+	for _, i := range topology.Map.Present() {
+		in, logged := topology.Shards[i], since
+		obeys := in.Backup.Plan == plan.Given
+		if obeys {
+			logged = max(logged, in.Backup.Instant)
+		}
+		h.Copying = h.Copying || in.Answered() && !in.Backup.Ended && (!obeys || in.Backup.Base == 0)
+		switch {
+		case in.Backup.Ended:
+		case in.Answered() && in.Members == nil:
+			h.Problem = topology.Name(i) + " is on PostgreSQL, which leaves continuous backup to the database's own tools"
+		case obeys && in.Backup.Problem != "":
+			h.Problem = topology.Name(i) + ": " + in.Backup.Problem
+		case now.Sub(logged.Time()) > backupLate && h.Problem == "":
+			h.Problem = fmt.Sprintf("%s has shipped nothing that is later than %v", topology.Name(i), logged)
+		}
+	}
+	return h
+}
