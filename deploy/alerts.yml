@@ -37,6 +37,11 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations: {summary: "The continuous backup lacks the store's latest writes. Run `placewell status`."}
+      - alert: PlacewellBackupFailing
+        expr: placewell_backup_problem == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "The continuous backup has a problem, such as bases or pruning that fail. Run `placewell status`."}
       - alert: PlacewellMemberDead
         expr: placewell_replica_member_healthy == 0
         for: 15m

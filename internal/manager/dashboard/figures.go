@@ -29,12 +29,27 @@ func (p page) figures() []figure {
 	}
 	figures := []figure{
 		p.serving(), requests, p.Traffic.Failures.figure(p.gap()), p.programs(), standing,
-		share("Machines up", len(up), len(p.Machines)), healthy("Managers", p.Managers), healthy("Store servers", p.Shards...),
+		share("Machines up", len(up), len(p.Machines)), healthy("Managers", p.Managers), healthy("Store servers", p.Shards...), p.backup(),
 	}
 	if p.ZoneLoss != nil {
 		figures = append(figures, p.zoneLoss())
 	}
 	return figures
+}
+
+func (p page) backup() figure {
+	f, backup := figure{Label: "Continuous backup", Value: "none", Tone: "quiet"}, p.Store.Backup
+	if backup == nil {
+		return f
+	}
+	f.Value, f.Tone = fmt.Sprintf("%.0f s old", backup.AgeSeconds), "good"
+	if backup.Copying {
+		f.Value, f.Tone = "not whole", "warn"
+	}
+	if backup.Problem != "" {
+		f.Tone = "bad"
+	}
+	return f
 }
 
 func (p page) zoneLoss() figure {
