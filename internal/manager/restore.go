@@ -50,6 +50,7 @@ func (r *leaderState) finishRestore(state *rollout.State, shards *kv.Map, restor
 		rolloutsKey.Set(state.Restore(highest, time.Now())),
 		holderKeys.Key(lease.Stranger).Set("machines from before the restore"),
 		records.Restored.Delete(),
+		storekeeper.DoubtBackupPlan(),
 		restoreEpochKey.Set(replica.RecoveryEpoch(r.term)),
 	}
 	if restore.ForgetStores {

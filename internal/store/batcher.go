@@ -232,7 +232,7 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 		return jobs, true
 	}
 	batch.After(s.peers.Instant()) // A change may act on what another shard has answered.
-	batch.SetWallClock(s.wallClock.now(work, s.peers, batch.Settings()))
+	s.date(work, batch)
 	batch.Reserved = s.lockWaits.isReserved
 	var taken, guessed []*job
 	for left = jobs; len(left) > 0 && batch.Room(); left = left[1:] {

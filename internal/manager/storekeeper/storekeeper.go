@@ -5,6 +5,7 @@
 //	seals.go        keeps the catalog of schemas true to the records
 //	histories.go    keeps a copy of the tables' fields in the store
 //	backup.go       gives out the plan of the continuous backup
+//	backup_age.go   measures the continuous backup
 //	leads.go        moves the shards' leads
 //	expiry.go       has old records deleted
 //	tasks.go        counts the stored tasks
@@ -92,6 +93,8 @@ type Keeper struct {
 	remembered, doubted, postponed atomic.Pointer[kv.Map]
 	// tasks holds the latest []queue.Backlog.
 	tasks atomic.Value
+
+	backup backupState
 }
 
 // New returns a Keeper of the logged map, which may be nil, for the term that ends with ctx.

@@ -17,7 +17,7 @@ import (
 func (s *shard) startBackup(ctx context.Context, client *kv.Client) (err error) {
 	plan := kv.BackupPlan{Given: 1, Target: kv.BackupTarget{Location: filepath.Join(s.dir, "backup")}, Retention: time.Hour}
 	if s.backup, err = archive.Open(plan.Target); err == nil {
-		err = s.backup.Claim(ctx, s.dialer.Credential.Cluster())
+		err = s.backup.Claim(ctx, archive.Owner{Cluster: s.dialer.Credential.Cluster(), Store: s.shards.Store()})
 	}
 	for _, address := range slices.Concat(s.shards.Shards...) {
 		if err == nil {
