@@ -61,6 +61,7 @@ func (d *dispatcher) pass() time.Duration {
 
 	common := control.Orders{Stores: d.stores.Map(), Managers: d.members(), ReportEvery: reportEvery(len(snapshot.Nodes))}
 	common.Revoked = d.Credential.Revocations()
+	common.LostWrites = d.stores.HasLostWrites()
 	common.SpareManagers = d.healer.round.Load().view.Spares(true)
 	common.ZoneContacts = zoneContacts(snapshot.Nodes)
 	versions := d.prepare(state, placers, snapshot, common.Managers)

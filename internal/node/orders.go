@@ -23,6 +23,7 @@ func (n *node) apply(orders control.Orders) {
 	previous := n.orders
 	n.orders = orders
 	n.gateway.SetEvacuated(orders.Closed)
+	n.gateway.WithholdAnswers(orders.LostWrites)
 	if orders.Stores != nil {
 		n.store.SetMap(orders.Stores)
 	}

@@ -210,6 +210,7 @@ func intervalAfter(writes int) time.Duration {
 // it left, and whether the next batch must follow at once.
 func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backlog bool) {
 	ctx, cancel := context.WithTimeout(work, stallAfter)
+	known := s.history.evidence()
 	txn, err := s.begin(ctx)
 	began := time.Now()
 	jobs = s.writes.take(jobs)
@@ -225,11 +226,10 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 		present = 0 // So a new shard calls the roll, and its servers are connected before one must be answered in time.
 	}
 	wasStopped := batch.Stopped()
-	if !s.history.check(batch) {
+	if err := s.history.check(batch, known); err != nil {
 		txn.Abort()
 		cancel()
-		s.callRoll(work, batch)
-		return jobs, true
+		return s.afterFailedCheck(work, batch, jobs, err)
 	}
 	batch.After(s.peers.Instant()) // A change may act on what another shard has answered.
 	s.date(work, batch)
@@ -269,7 +269,9 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 	s.guessed.Add(int64(len(guessed)))
 	endAll(guessed, refusal(err))
 	stopped := batch.Stopped()
-	s.reportStop(stopped)
+	if !stopped { // A leader that has been deposed may only seem to lack a commit, so a stop is reported by inspect.
+		s.reportStop(false)
+	}
 	// A stopped shard writes nothing, since an operator may still be loading its rows.
 	if err != nil || idle && len(taken) == 0 || wasStopped && stopped {
 		txn.Abort()

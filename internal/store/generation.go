@@ -18,12 +18,14 @@ var (
 // viewRecords is view for a read whose records leave the shard.
 func (s *server) viewRecords(ctx context.Context, requests []*kv.Request, read func(*shard.View)) error {
 	var refused error
-	own := s.history.latest()
+	known := s.history.evidence()
 	err := s.view(ctx, requests, func(v *shard.View) {
 		switch {
 		case v.Stopped():
 			refused = errStopped
-		case v.Unchecked(own):
+		case v.NeedsReminder() && !known.covers(v.Settings().ID()):
+			refused = errUnreminded
+		case v.Unchecked(known.ownFor(v), known.Seen), v.Database() != s.history.database.Load():
 			refused = errUnchecked
 		default:
 			read(v)

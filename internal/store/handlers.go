@@ -35,6 +35,8 @@ func (s *server) register(server *rpc.Server) {
 	kv.OpTransfer.Handle(all, s.take)
 	kv.OpBegin.Handle(all, s.beginGeneration)
 	kv.OpLastCommit.Handle(all, s.history.lastCommit)
+	kv.OpRemind.Handle(all, s.history.remind)
+	kv.OpRecall.Handle(all, s.history.recall)
 	kv.OpSpaces.Handle(all, s.spaces)
 	kv.OpWallClock.Handle(all, func(context.Context, struct{}) (kv.Instant, error) { return kv.InstantOf(time.Now()), nil })
 	kv.OpSnapshot.Handle(all, s.snapshot)
@@ -102,7 +104,7 @@ func (s *server) await(ctx context.Context, _ struct{}) (kv.Description, error) 
 	d.Holder = new(kv.Holder)
 	if err == nil {
 		err = s.viewAnyShard(ctx, nil, func(v *shard.View) {
-			d.Time, d.Instant, d.Holder.Shard = v.Date(), v.Instant(), v.Settings().ID()
+			d.Time, d.Instant, d.Holder.Shard, d.Stopped = v.Date(), v.Instant(), v.Settings().ID(), v.Stopped()
 		})
 	}
 	if err != nil {

@@ -1,12 +1,14 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -40,11 +42,22 @@ type history struct {
 	dir string
 	// unsaved is set while clockFile is out of date. The server acknowledges nothing meanwhile.
 	unsaved atomic.Pointer[error]
-	// roll holds the answers to a roll call under rollClock, for the next batch.
-	roll      []kv.Mark
-	rollClock uint64
+	// roll is for the next batch.
+	roll *roll
+	// database is the engine.Reading.Database that last passed a check, or 0.
+	database atomic.Uint64
+	// rivalled is set while another server could serve the shard from another database. This one serves nothing meanwhile.
+	rivalled  atomic.Pointer[error]
+	reminders reminders
 	// present is the clock.Time at which the last batch began that was committed or had nothing to do, or 0.
 	present atomic.Int64
+}
+
+// A roll holds what a shard's servers have answered to one that was about to use a database.
+type roll struct {
+	database uint64
+	commits  []kv.Mark
+	rival    string // see kv.Client.Rival
 }
 
 // readClockFile returns the directory of the file, if the server keeps one, and what the file says.
@@ -132,7 +145,7 @@ func (h *history) save() error {
 
 // fault says why the server must leave the shard to the others, or returns nil.
 func (h *history) fault() error {
-	if err := h.unsaved.Load(); err != nil {
+	if err := cmp.Or(h.unsaved.Load(), h.rivalled.Load()); err != nil {
 		return *err
 	}
 	return nil
@@ -140,7 +153,7 @@ func (h *history) fault() error {
 
 // begin starts a batch's transaction, once the commit before it is on the server's own disk.
 func (s *server) begin(ctx context.Context) (engine.Txn, error) {
-	if s.history.fault() != nil {
+	if s.history.unsaved.Load() != nil {
 		if err := s.history.save(); err != nil {
 			return nil, err
 		}
@@ -164,29 +177,75 @@ func (h *history) away() bool {
 	return present == 0 || clock.Now().Sub(present) > stallAfter
 }
 
-// check has a batch check the shard's history, unless that needs a roll call first.
-func (h *history) check(b *shard.Batch) bool {
-	if id := b.Settings().ID(); id != kv.Unnamed {
+// errNeedsRoll ends a batch that is to be tried again after callRoll.
+var errNeedsRoll = errors.New("the shard's other servers must be asked first")
+
+// check has a batch check the shard's history. After an error the batch must be aborted.
+func (h *history) check(b *shard.Batch, known evidence) error {
+	id := b.Settings().ID()
+	if id != kv.Unnamed {
 		h.shard.Store(uint64(id))
 	}
-	roll := h.roll
+	called := cmp.Or(h.roll, &roll{})
 	h.roll = nil
-	if b.Roll(h.away()) != nil && (roll == nil || h.rollClock != b.Mark().Clock) {
-		return false
+	switch {
+	case b.Err() != nil:
+		return nil // Finish reports it.
+	case called.database == b.Database():
+	case b.Roll(h.away() || h.database.Load() != b.Database()) != nil:
+		return errNeedsRoll
+	default:
+		called = &roll{}
 	}
-	if b.Err() == nil && b.Settings().Map == nil {
+	if id == kv.Unnamed {
 		// The last commit was to a shard that this empty one has replaced. Its time still matters if a dump is being loaded.
-		h.last.Store(&kv.Mark{Time: h.latest().Time})
+		h.last.Store(&kv.Mark{Time: known.own.Time})
 	}
-	b.CheckHistory(append(roll, h.latest())...)
-	return true
+	b.CheckHistory(append(called.commits, known.ownFor(b.View), known.Seen)...)
+	if called.rival != "" && !b.Stopped() {
+		err := outcome.Refused("the shard's server %s uses another database than this one does", called.rival)
+		h.rivalled.Store(&err)
+		h.database.Store(0)
+		return err
+	}
+	h.rivalled.Store(nil)
+	if b.NeedsReminder() && !known.covers(id) {
+		return errUnreminded
+	}
+	if known.Lasting {
+		b.ExpectReminders()
+	}
+	if !b.Stopped() {
+		h.database.Store(b.Database())
+	}
+	return nil
+}
+
+// afterFailedCheck seeks what an aborted batch lacked, and returns what runBatch does.
+func (s *server) afterFailedCheck(ctx context.Context, b *shard.Batch, jobs []*job, err error) (left []*job, backlog bool) {
+	if errors.Is(err, errNeedsRoll) {
+		s.callRoll(ctx, b)
+		return jobs, true
+	}
+	s.borrowReminder(ctx, b.Settings())
+	s.report(err)
+	endAll(jobs, err)
+	return nil, false
 }
 
 // callRoll asks the shard's servers what an aborted batch needed to know. It waits for
 // as long as a commit to the database's last start can have been under way.
 func (s *server) callRoll(ctx context.Context, b *shard.Batch) {
-	servers := b.Roll(true)
+	id, servers, h := b.Settings().ID(), b.Roll(true), &s.history
 	ctx, cancel := context.WithTimeout(ctx, stallAfter)
 	defer cancel()
-	s.history.roll, s.history.rollClock = s.peers.CallRoll(ctx, b.Settings().ID(), servers), b.Mark().Clock
+	called, reminder := &roll{database: b.Database()}, h.reminders.latest.Load()
+	var asking sync.WaitGroup
+	asking.Go(func() { called.rival = s.peers.Rival(ctx, id, servers, called.database) })
+	called.commits = s.peers.CallRoll(ctx, id, servers)
+	asking.Wait()
+	if ctx.Err() != nil && slices.Contains(called.commits, kv.Mark{}) {
+		h.reminders.outdated.Store(reminder) // The managers must speak for the silent server.
+	}
+	h.roll = called
 }

@@ -85,7 +85,7 @@ type server struct {
 	wallClock     wallClock
 	seen          kv.InstantClock // of every state of its own shard that it has read or made
 	failing       atomic.Bool
-	stopped       atomic.Bool     // as the last batch found the shard
+	stopped       atomic.Bool     // as the shard was last found
 	hasShard      atomic.Bool     // once its database has been seen to
 	snapshots     atomic.Int32    // that are open
 	working       context.Context // ends before the engine is closed

@@ -30,6 +30,8 @@ type Orders struct {
 	Stranded bool
 	// Closed makes the gateway fail its health check, since work is withheld from its zone. It serves what still comes.
 	Closed bool `cbor:",omitempty"`
+	// LostWrites makes the gateway withhold stored answers, since a shard may lack the writes that they report.
+	LostWrites bool `cbor:",omitempty"`
 	// Sequence rises with each change, within one connection.
 	Sequence uint64
 	// Versions has at most two entries. The node stops every other version.

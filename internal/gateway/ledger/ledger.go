@@ -13,6 +13,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/lifetime"
@@ -60,6 +61,8 @@ type Ledger struct {
 	retention Retention
 	life      lifetime.Context // ends with Close
 	slow      lifetime.SlowList
+	// withholding is set by WithholdAnswers.
+	withholding atomic.Bool
 
 	mu       sync.Mutex
 	releases int
@@ -118,7 +121,7 @@ func (l *Ledger) NewAttempt(key kv.Key, fingerprint Fingerprint, timeout time.Du
 func (l *Ledger) ClaimFor(ctx context.Context, a *Attempt) (*Attempt, Verdict, error) {
 	err := l.writeUntilDecided(ctx, a, storeRetryTimeout)
 	if err == nil {
-		a.verdict, err = conclude(ctx, l.store, a.key, a.verdict, a.goal.fingerprint)
+		a.verdict, err = l.unlessWithheld(conclude(ctx, l.store, a.key, a.verdict, a.goal.fingerprint))
 	}
 	if err != nil {
 		l.Release(a)
@@ -133,7 +136,7 @@ func (l *Ledger) Look(ctx context.Context, key kv.Key, fingerprint Fingerprint) 
 	if err != nil {
 		return Verdict{}, err
 	}
-	return conclude(ctx, l.store, key, judge(r, fingerprint), fingerprint)
+	return l.unlessWithheld(conclude(ctx, l.store, key, judge(r, fingerprint), fingerprint))
 }
 
 // Settle records that version ran the request. If answer is empty or over

@@ -29,7 +29,8 @@ func (n Node) Order(orders control.Orders) {
 	defer l.fleet.mu.Unlock()
 	gap := min(time.Duration(len(l.fleet.nodes))*gapPerMachine, longestGap)
 	switch l.deferred = nil; {
-	case l.wanted.Sequence == 0 || l.wanted.Recall != orders.Recall || !slices.EqualFunc(l.wanted.Versions, orders.Versions, sameStage):
+	case l.wanted.Sequence == 0 || l.wanted.Recall != orders.Recall || l.wanted.LostWrites != orders.LostWrites ||
+		!slices.EqualFunc(l.wanted.Versions, orders.Versions, sameStage):
 		gap = 0
 	case same(l.wanted, orders, sameVersion):
 		return
@@ -66,7 +67,7 @@ func sameButForAdvice(a, b control.VersionOrders) bool {
 }
 
 func same(a, b control.Orders, versions func(a, b control.VersionOrders) bool) bool {
-	return a.Stores == b.Stores && a.Revoked == b.Revoked && a.Closed == b.Closed &&
+	return a.Stores == b.Stores && a.Revoked == b.Revoked && a.Closed == b.Closed && a.LostWrites == b.LostWrites &&
 		a.ReportEvery == b.ReportEvery && a.Stranded == b.Stranded && a.Recall == b.Recall &&
 		slices.Equal(a.Managers, b.Managers) && slices.Equal(a.SpareManagers, b.SpareManagers) &&
 		maps.Equal(a.ZoneContacts, b.ZoneContacts) && slices.EqualFunc(a.Versions, b.Versions, versions)

@@ -2,6 +2,7 @@
 //
 //	storekeeper.go  installs shards and raises their floors
 //	watch.go        keeps the shard map true to the shards
+//	progress.go     remembers how far each shard has come, and reminds its servers
 //	seals.go        keeps the catalog of schemas true to the records
 //	histories.go    keeps a copy of the tables' fields in the store
 //	backup.go       gives out the plan of the continuous backup
@@ -86,8 +87,7 @@ type Keeper struct {
 	notices shardNotices // only watch uses it
 	// restoreSeen is no earlier than the last announcement of a restore. Editing guards it.
 	restoreSeen time.Time
-	// seen has the mark that each shard last showed to watch.
-	seen map[kv.ShardID]kv.Mark
+	progress    progress
 	// remembered is the latest map that a node has on its disk, and doubted the last that was not taken.
 	// Postponed is the last that could not be judged, because a shard was silent.
 	remembered, doubted, postponed atomic.Pointer[kv.Map]
@@ -99,7 +99,11 @@ type Keeper struct {
 
 // New returns a Keeper of the logged map, which may be nil, for the term that ends with ctx.
 func New(ctx context.Context, leader Leader, shards *kv.Map) *Keeper {
-	k := &Keeper{leader: leader, ctx: ctx, Editing: sleep.NewMutex(), began: time.Now(), restoreSeen: time.Now(), seen: map[kv.ShardID]kv.Mark{}}
+	k := &Keeper{leader: leader, ctx: ctx, Editing: sleep.NewMutex(), began: time.Now(), restoreSeen: time.Now()}
+	var err error
+	if k.progress.shards, err = progressKey.Get(leader.Log()); err != nil {
+		leader.End(err)
+	}
 	k.shards.Store(shards)
 	k.client = kv.NewClient(leader.Dialer, rand.Uint64())
 	k.client.SetMap(shards)
@@ -129,6 +133,8 @@ func (k *Keeper) Run() {
 	jobs.Go(func() { k.persist("moving slots", &k.discovered, k.install) })
 	jobs.Go(func() { k.persist("reading the store's schemas", &k.discovered, k.audit) })
 	jobs.Go(func() { k.persist("giving out the backup's plan", &k.work, k.spreadBackupPlan) })
+	jobs.Go(func() { k.persist("logging how far the shards have come", &k.discovered, k.logProgress) })
+	jobs.Go(k.remindServers)
 	jobs.Go(k.balanceLeads)
 	jobs.Go(k.expire)
 	jobs.Go(k.watchTasks)

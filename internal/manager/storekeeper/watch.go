@@ -58,6 +58,7 @@ func (k *Keeper) discoverFrom(ctx context.Context, known *kv.Map) (*kv.Topology,
 	} else {
 		k.silentSince.CompareAndSwap(nil, new(time.Now()))
 	}
+	k.changeProgress(func() { k.progress.noteLosses(&topology) })
 	k.topology.Store(&topology)
 	k.discovered.Ring()
 	return &topology, nil
@@ -98,10 +99,8 @@ func (k *Keeper) watch(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, tellFor)
 	defer cancel()
+	damaged := topology.Damaged()
 	for i, in := range topology.Shards {
-		if in.Empty || in.Held {
-			delete(k.seen, topology.Map.ID(i))
-		}
 		if !in.Answered() || in.Held || in.Stopped {
 			continue
 		}
@@ -113,7 +112,7 @@ func (k *Keeper) watch(ctx context.Context) error {
 		if in.Settings.Format < kv.RowFormat && k.allUpgraded(ctx, slices.Concat(topology.Map.Shards[i], in.Members)) {
 			want.Format = kv.RowFormat
 		}
-		if seen := k.seen[topology.Map.ID(i)]; seen.Clock != in.Mark.Clock || seen.Generation > in.Mark.Generation || seen.Time > in.Mark.Time {
+		if seen := k.progress.seen(topology.Map.ID(i)); seen.Clock != 0 && (seen.Clock != in.Mark.Clock || seen.After(in.Mark)) {
 			want.Seen = seen // The rows may have gone back, which only the shard can tell from a restart.
 		}
 		if want != (kv.Settings{Index: i, Floor: floor}) || in.Settings.Floor < floor {
@@ -122,7 +121,12 @@ func (k *Keeper) watch(ctx context.Context) error {
 				continue
 			}
 		}
-		k.seen[topology.Map.ID(i)] = in.Mark
+		if topology.Map.Adding(i) && !in.Used {
+			in.Mark = kv.Mark{} // It has nothing to lose, and is set up again if it is emptied.
+		}
+		if in.Split == "" && !slices.Contains(damaged, i) {
+			k.changeProgress(func() { k.progress.confirm(topology.Map.ID(i), in.Mark) })
+		}
 	}
 	return errors.Join(err, k.forgetAbandonedRestore(topology))
 }

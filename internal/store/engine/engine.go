@@ -110,6 +110,8 @@ type Reading struct {
 	// MayRewind says that a new Clock may come with older rows and the same Lineage.
 	// Clock is then the date at which Time was 0, in microseconds.
 	MayRewind bool
+	// Database tells one start of a database from every other, and from every copy. It is 0 unless MayRewind is set.
+	Database uint64
 	// Exact says that the shard and all its clients have this one clock, so it cannot be fast.
 	Exact bool
 }

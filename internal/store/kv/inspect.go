@@ -54,8 +54,14 @@ type Inspection struct {
 	// Stopped means that it has gone back in time, and serves nothing until a new Generation begins.
 	// It has the name under which a server of v0.6.0 says that it has lost writes.
 	Stopped bool `cbor:"Unconfirmed,omitempty"`
-	// Mark is where its rows stand, if they are in a database.
+	// Rewound means that a recovery does not explain why it has stopped, so nobody may have accepted its loss.
+	Rewound bool `cbor:",omitempty"`
+	// Mark is where its rows stand, if they keep their history.
 	Mark Mark `cbor:",omitzero"`
+	// Database is the engine.Reading.Database of the server that gave the account.
+	Database uint64 `cbor:",omitempty"`
+	// Split names two servers that use different databases, and Unheard one that did not show its own.
+	Split, Unheard string `cbor:"-"`
 	// Keeps lists the slots that it owns or is giving up.
 	Keeps []Span
 	// Seal is a note that the managers keep in the shard's log. It goes back in time
@@ -65,6 +71,8 @@ type Inspection struct {
 	Restore RestoreMark `cbor:",omitzero"`
 	// Backup says how far its continuous backup has come.
 	Backup BackupProgress `cbor:",omitzero"`
+
+	server string // that gave the account
 }
 
 // Answered reports whether the shard is set up and gave its account.
@@ -113,6 +121,7 @@ func (c *Client) inspect(ctx context.Context, want ShardID, servers []string) In
 			case !reply.Answered() && reply.Leader != "":
 				go inspectThrough(ctx, conn, forwarded)
 			}
+			reply.server = address
 			replies <- reply
 		}()
 	}
@@ -135,7 +144,7 @@ func (c *Client) inspect(ctx context.Context, want ShardID, servers []string) In
 				stranger = reply
 			}
 		case reply.Answered(), reply.Empty && reply.Members != nil:
-			return reply
+			return c.compare(ctx, reply, slices.DeleteFunc(asked, func(address string) bool { return address == reply.server }))
 		case !reply.Empty:
 			ask(reply.Leader)
 			found = Inspection{Problem: reply.Problem}

@@ -226,7 +226,7 @@ func (t *Topology) Stopped() (shards []int) {
 	return shards
 }
 
-// Outdated names a stopped shard that cannot be resumed, and what to do about it, or returns "".
+// Outdated names a shard that cannot be resumed, and what to do about it, or returns "".
 func (t *Topology) Outdated() string {
 	for _, i := range t.Stopped() {
 		if t.Shards[i].Settings.Predates(t.Map) {
@@ -234,7 +234,7 @@ func (t *Topology) Outdated() string {
 				"give it later rows, or start its servers empty and " + AfterLoss
 		}
 	}
-	return ""
+	return t.divided()
 }
 
 // Silence names a shard that is not known to be empty and gave no account, or returns "".

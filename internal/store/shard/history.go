@@ -15,14 +15,18 @@ import (
 // in it to say so, and there the proof is a commit that a server has made and the rows lack. Each
 // server checks its own last commit in every batch. After a new start of the database, or after it
 // has been away, it also checks those of the other servers. Their silence proves nothing, since a
-// failover may take one of them down too. That one checks its last commit when it returns. The
-// leading manager is a witness too, in case every server has gone back with the database.
+// failover may take one of them down too. That one checks its last commit when it returns.
+//
+// The managers are a witness too, in case every server has gone back with the database. For an
+// embedded shard they are the only one. Its clock starts anew with each leader.
 
 const (
-	// startKey is the row with the kv.Mark at which the rows stood at each start of the database, latest first.
+	// startKey is the row with the kv.Mark at which the rows stood when each of their clocks ended, latest first.
 	startKey = "p"
 	// startsKept bounds that row. A commit that is older than all of them proves nothing.
 	startsKept = 256
+	// remindedFormat is the first in which a shard may wait for a kv.Reminder, and an embedded one has the row startKey.
+	remindedFormat = 4
 )
 
 func (v *View) starts() (starts []kv.Mark) {
@@ -48,9 +52,24 @@ func (v *View) restarted() bool { return v.reading.MayRewind && v.last.Clock != 
 
 // watched reports whether the shard's rows could go back within their lineage, and would lose anything by it.
 // A restore that is under way counts its own pages.
-func (v *View) watched() bool {
-	return v.reading.MayRewind && v.settings.shards != nil && !v.settings.held
+func (v *View) watched() bool { return v.settings.shards != nil && !v.settings.held }
+
+// keepsHistory reports whether the rows will be able to tell if they descend from the present commit.
+func (v *View) keepsHistory() bool { return v.reading.MayRewind || v.generation.reminded }
+
+// NeedsReminder reports whether a server must have had a kv.Reminder before it uses the rows.
+func (v *View) NeedsReminder() bool { return v.generation.reminded && v.watched() && !v.Stopped() }
+
+// ExpectReminders records that the managers will go on sending them.
+func (b *Batch) ExpectReminders() {
+	if !b.generation.reminded && b.head.format >= remindedFormat && b.watched() && !b.Stopped() {
+		b.generation.reminded = true
+		b.saveGeneration()
+	}
 }
+
+// Database returns that of engine.Reading.
+func (v *View) Database() uint64 { return v.reading.Database }
 
 // lacks reports whether the rows are known not to descend from a commit.
 func (v *View) lacks(commit kv.Mark) bool {
@@ -75,19 +94,21 @@ func (v *View) lacks(commit kv.Mark) bool {
 }
 
 func (v *View) shownMark() kv.Mark {
-	if !v.watched() {
+	if !v.watched() || !v.keepsHistory() {
 		return kv.Mark{}
 	}
 	return v.last
 }
 
-// Unchecked reports whether a batch must check the rows before they are read. Own is this server's last commit, from before the view began.
-func (v *View) Unchecked(own kv.Mark) bool { return v.watched() && (v.restarted() || v.lacks(own)) }
+// Unchecked reports whether a batch must check the rows before they are read. The commits were made before the view began.
+func (v *View) Unchecked(commits ...kv.Mark) bool {
+	return v.watched() && (v.restarted() || slices.ContainsFunc(commits, v.lacks))
+}
 
 // Roll returns the servers whose last commits CheckHistory needs. There are none unless
 // the database has started again, or this server has been away from it.
 func (b *Batch) Roll(away bool) []string {
-	if !b.watched() || b.Stopped() || !away && !b.restarted() {
+	if !b.reading.MayRewind || !b.watched() || b.Stopped() || !away && !b.restarted() {
 		return nil
 	}
 	return b.settings.shards.Shards[b.settings.index]
@@ -112,16 +133,21 @@ func (b *Batch) CheckHistory(commits ...kv.Mark) {
 		b.generation.lineage = b.reading.Lineage
 		b.saveGeneration()
 	}
-	if !b.reading.MayRewind {
+	b.stopIfLacking(commits...)
+	if !b.keepsHistory() {
 		return
 	}
-	if b.watched() && slices.ContainsFunc(commits, b.lacks) {
-		b.stop()
-	}
 	b.keepOrigin()
-	if b.restarted() {
+	if b.last.Clock != b.reading.Clock {
 		b.noteStart()
 	}
 	// No two batches have one mark, even if the database's clock is set back.
 	b.head.now = max(b.head.now, b.last.Time+1)
+}
+
+func (b *Batch) stopIfLacking(commits ...kv.Mark) (lacking bool) {
+	if lacking = b.watched() && slices.ContainsFunc(commits, b.lacks); lacking {
+		b.stop()
+	}
+	return lacking
 }

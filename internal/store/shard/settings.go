@@ -135,8 +135,7 @@ func (v *View) Settings() kv.Settings {
 // Configure takes whatever in want is later than what the shard has.
 func (b *Batch) Configure(want kv.Settings) error {
 	s := &b.settings
-	if b.watched() && b.lacks(want.Seen) {
-		b.stop()
+	if b.stopIfLacking(want.Seen) {
 		return fmt.Errorf("shard %d has lost writes that it had shown", s.index+1)
 	}
 	if want.Map != nil {

@@ -26,7 +26,7 @@ const (
 	// readClock also reads which transaction wrote the origin. That changes when anyone else writes rows, and the
 	// database's id does when a copy takes its place. Neither does when the database starts from
 	// older files, or a standby that lagged is promoted.
-	readClock = `SELECT pg_postmaster_start_time(), clock_timestamp(), pg_relation_filenode('placewell_rows'),
+	readClock = `SELECT pg_postmaster_start_time(), clock_timestamp(), pg_relation_filenode('placewell_rows'), 'placewell_rows'::regclass::oid,
 		` + originWriter + `, (SELECT oid FROM pg_database WHERE datname = current_database()), ` + hasTripwire
 	// sameOrigin fails unless the origin is still as readClock found it. An operator's restore does not take
 	// lockRows. But it replaces the head, so it has either ended once that is written, or waits for the commit.
@@ -109,15 +109,16 @@ func (e *Engine) Begin(ctx context.Context) (engine.Txn, error) {
 func (t *txn) queueClock() {
 	t.unsent.Queue(readClock).QueryRow(func(row pgx.Row) error {
 		var started, now time.Time
-		var file, database uint32
+		var file, table, database uint32
 		var origin uint64
-		err := row.Scan(&started, &now, &file, &origin, &database, &t.hasTripwire)
+		err := row.Scan(&started, &now, &file, &table, &origin, &database, &t.hasTripwire)
 		if origin != 0 {
 			origin |= uint64(database) << 32
 		}
 		name := uint64(started.UnixMicro())
 		t.reading = engine.Reading{
 			Clock: name, FormerClock: name ^ bits.Reverse64(uint64(file)), Time: now.Sub(started), Lineage: origin, MayRewind: true,
+			Database: name ^ bits.Reverse64(uint64(database)<<32|uint64(table)),
 		}
 		return err
 	})

@@ -1,0 +1,153 @@
+package storekeeper
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/manager/records"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// The managers are the witness of every shard's history; see kv.Reminder.
+
+// progressKey hands what one leader has seen of the shards to the next.
+const progressKey = records.Key[map[kv.ShardID]shardProgress]("shard-progress")
+
+// remindEvery is how often each store server is reminded, and asked for its last commit.
+const remindEvery = 250 * time.Millisecond
+
+type shardProgress struct {
+	// Seen is the latest commit that the shard has shown.
+	Seen kv.Mark
+	// Lost means that it has lost writes, and has not served since.
+	Lost bool `cbor:",omitempty"`
+}
+
+// progress is what the managers know of each shard. The zero value knows nothing.
+type progress struct {
+	mu     sync.Mutex
+	shards map[kv.ShardID]shardProgress
+}
+
+func (p *progress) all() map[kv.ShardID]shardProgress {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return maps.Clone(p.shards)
+}
+
+func (p *progress) seen(shard kv.ShardID) kv.Mark {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	mark := p.shards[shard].Seen
+	mark.Shard = shard
+	return mark
+}
+
+// noteLosses takes a new topology. A shard that is silent may still lack what it was known to lack.
+func (p *progress) noteLosses(topology *kv.Topology) {
+	if topology.Map == nil {
+		return // The store may yet be taken back.
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	present, damaged := map[kv.ShardID]shardProgress{}, topology.Damaged()
+	for _, i := range topology.Map.Present() {
+		known, in := p.shards[topology.Map.ID(i)], topology.Shards[i]
+		known.Lost = known.Lost || in.Stopped || slices.Contains(damaged, i)
+		present[topology.Map.ID(i)] = known
+	}
+	p.shards = present
+}
+
+// confirm takes the mark of a shard that serves, and whose rows descend from the mark that was seen before.
+func (p *progress) confirm(shard kv.ShardID, mark kv.Mark) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	known, present := p.shards[shard]
+	if !mark.After(known.Seen) {
+		mark = known.Seen
+	}
+	if present {
+		p.shards[shard] = shardProgress{Seen: mark}
+	}
+}
+
+// advance takes a server's last commit. It reports whether that is news which only the shard can confirm.
+func (p *progress) advance(commit kv.Mark) (unconfirmed bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	known := p.shards[commit.Shard]
+	switch seen := known.Seen; {
+	case seen.Clock == 0 || known.Lost || !commit.After(seen):
+		return false
+	case commit.Clock != seen.Clock || commit.Generation != seen.Generation:
+		return true
+	}
+	known.Seen.Time = commit.Time
+	p.shards[commit.Shard] = known
+	return false
+}
+
+// HasLostWrites reports whether some shard is known to lack writes, and no generation has voided the answers to them.
+func (k *Keeper) HasLostWrites() bool {
+	for _, shard := range k.progress.all() {
+		if shard.Lost {
+			return true
+		}
+	}
+	return false
+}
+
+// changeProgress has the nodes told if the change affects HasLostWrites.
+func (k *Keeper) changeProgress(change func()) {
+	before := k.HasLostWrites()
+	if change(); k.HasLostWrites() != before {
+		k.leader.Changed.Ring()
+	}
+}
+
+func (k *Keeper) logProgress(context.Context) error {
+	logged, err := progressKey.Get(k.leader.Log())
+	known := k.progress.all()
+	if err != nil || maps.Equal(logged, known) || !k.leader.Upgraded() {
+		return err
+	}
+	return k.leader.Commit(progressKey.Set(known))
+}
+
+// remindServers runs for the whole term. A silent server delays no other's reminder.
+func (k *Keeper) remindServers() {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	var busy sync.Map
+	for ; k.ctx.Err() == nil; sleep.For(k.ctx, remindEvery) {
+		shards := k.shards.Load()
+		if shards == nil {
+			continue
+		}
+		for _, i := range shards.Present() {
+			reminder := kv.Reminder{Seen: k.progress.seen(shards.ID(i)), Lasting: k.leader.Upgraded()}
+			for _, address := range shards.Shards[i] {
+				if _, called := busy.LoadOrStore(address, true); !called {
+					calls.Go(func() {
+						defer busy.Delete(address)
+						k.remind(address, reminder)
+					})
+				}
+			}
+		}
+	}
+}
+
+func (k *Keeper) remind(address string, reminder kv.Reminder) {
+	ctx, cancel := context.WithTimeout(k.ctx, tellFor)
+	defer cancel()
+	// A server that does not answer is reported by the healer.
+	if commit, err := k.client.Remind(ctx, address, reminder); err == nil && k.progress.advance(commit) {
+		k.work.Ring()
+	}
+}

@@ -1,0 +1,87 @@
+package kv
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/fanout"
+)
+
+// A copy of a database holds the same shard as its original, and each server of a PostgreSQL shard has
+// its own connection string. So one server's word is never taken for the shard's.
+
+// othersWithin is how long an inspection of a shard that serves waits for the rest of its servers.
+const othersWithin = 200 * time.Millisecond
+
+// accounts returns, by address, the account of each server that can read the shard's rows now.
+func (c *Client) accounts(ctx context.Context, shard ShardID, servers []string) map[string]Inspection {
+	return fanout.Answers(servers, func(address string) (in Inspection, _ error) {
+		conn, err := c.pool.GetFor(ctx, address, uint64(shard))
+		if err == nil {
+			in, err = OpInspect.Call(ctx, conn, struct{}{})
+		}
+		if err == nil && in.Settings.ID() != shard {
+			err = fmt.Errorf("it does not hold %v", shard)
+		}
+		return in, err
+	})
+}
+
+// Rival returns a server that could serve the shard from another database than the given one, or "".
+func (c *Client) Rival(ctx context.Context, shard ShardID, servers []string, database uint64) string {
+	for address, in := range c.accounts(ctx, shard, servers) {
+		if in.usesOtherThan(database) && !in.Stopped {
+			return address
+		}
+	}
+	return ""
+}
+
+// usesOtherThan is false for a server of v0.7.0, which does not name its database.
+func (in Inspection) usesOtherThan(database uint64) bool {
+	return in.Database != 0 && in.Database != database
+}
+
+// compare completes the account that one of a shard's servers gave with those of the others.
+// If they use different databases, it prefers an account from one that has not stopped.
+func (c *Client) compare(ctx context.Context, first Inspection, others []string) Inspection {
+	if first.Database == 0 {
+		return first
+	}
+	if !first.Stopped {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, othersWithin)
+		defer cancel()
+	}
+	found, accounts := first, c.accounts(ctx, first.Settings.ID(), others)
+	var split, unheard string
+	for _, address := range others {
+		switch in, heard := accounts[address]; {
+		case !heard:
+			unheard = address
+		case in.usesOtherThan(first.Database):
+			split = fmt.Sprintf("%s and %s", min(first.server, address), max(first.server, address))
+			if found.Stopped {
+				found = in
+			}
+		}
+	}
+	found.Split, found.Unheard = split, unheard
+	return found
+}
+
+// divided names a PostgreSQL shard whose servers are not known to share one database, where that matters, or returns "".
+func (t *Topology) divided() string {
+	for i, in := range t.Shards {
+		switch {
+		case in.Split != "":
+			return fmt.Sprintf("%s is divided: its servers %s use different databases, and only the writes in one can be kept; "+
+				"give every server the connection string of that one", t.Name(i), in.Split)
+		case in.Stopped && in.Unheard != "":
+			return fmt.Sprintf("%s has gone back in time, but its server %s does not show which database it uses; "+
+				"start that server on the same database as the others, or `placewell replace` it, and then, %s", t.Name(i), in.Unheard, AfterStop)
+		}
+	}
+	return ""
+}

@@ -1,0 +1,40 @@
+package kv
+
+import (
+	"context"
+
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+// Old disks look just like present ones, so only someone outside a shard can tell that all of them have gone
+// back. The managers log how far each shard has come, and keep reminding its servers of that.
+
+var (
+	// OpRemind gives a server a Reminder, and returns the Mark of the server's own last commit.
+	OpRemind = rpc.Op[Reminder, Mark](200)
+	// OpRecall returns the last Reminder that a server was given, or the zero one.
+	OpRecall = rpc.Op[struct{}, Reminder](201)
+)
+
+// A Reminder is what the managers know of a shard's history.
+type Reminder struct {
+	// Seen always names the shard. Its Clock is 0 if they know of no commit.
+	Seen Mark
+	// Lasting means that every later leader of the managers sends reminders too, so the shard may wait for them.
+	Lasting bool
+}
+
+// Remind calls OpRemind at one server.
+func (c *Client) Remind(ctx context.Context, address string, reminder Reminder) (Mark, error) {
+	return callServerWith(ctx, c, address, OpRemind, reminder)
+}
+
+// Recall calls OpRecall at one server.
+func (c *Client) Recall(ctx context.Context, address string) (Reminder, error) {
+	return callServer(ctx, c, address, OpRecall)
+}
+
+// After reports whether m is the later of two marks in one history.
+func (m Mark) After(other Mark) bool {
+	return m.Generation > other.Generation || m.Generation == other.Generation && m.Time > other.Time
+}

@@ -1,0 +1,76 @@
+package store
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/placewell/placewell/internal/base/fanout"
+	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/shard"
+)
+
+var errUnreminded = outcome.Refused("this server has yet to hear from the leading manager whether the shard has lost writes")
+
+// reminders holds what the managers have told a server of its shard's history.
+type reminders struct {
+	latest atomic.Pointer[kv.Reminder]
+	// outdated is the latest reminder from before a roll call that some server did not answer.
+	outdated atomic.Pointer[kv.Reminder]
+	asking   atomic.Bool
+}
+
+// evidence is what a server knew before it read some rows. Those must descend from both marks.
+type evidence struct {
+	own kv.Mark
+	kv.Reminder
+	outdated bool
+}
+
+func (h *history) evidence() evidence {
+	e := evidence{own: h.latest()}
+	if r := h.reminders.latest.Load(); r != nil {
+		e.Reminder, e.outdated = *r, r == h.reminders.outdated.Load()
+	}
+	return e
+}
+
+// ownFor returns the server's last commit, if the rows can be checked against it. An embedded shard's may be older than its history.
+func (e evidence) ownFor(v *shard.View) kv.Mark {
+	if v.Database() == 0 {
+		return kv.Mark{}
+	}
+	return e.own
+}
+
+// covers reports whether the evidence has the managers' word on a shard.
+func (e evidence) covers(shard kv.ShardID) bool { return e.Seen.Shard == shard && !e.outdated }
+
+// remind serves kv.OpRemind.
+func (h *history) remind(_ context.Context, reminder kv.Reminder) (kv.Mark, error) {
+	h.reminders.latest.Store(&reminder)
+	return h.latest(), nil
+}
+
+// recall serves kv.OpRecall.
+func (h *history) recall(context.Context, struct{}) (kv.Reminder, error) {
+	return h.evidence().Reminder, nil
+}
+
+// borrowReminder asks the shard's other servers for theirs, in case the leading manager cannot reach this one.
+func (s *server) borrowReminder(ctx context.Context, of kv.Settings) {
+	r := &s.history.reminders
+	own := r.latest.Load()
+	if own != nil && own.Seen.Shard == of.ID() || r.asking.Swap(true) {
+		return
+	}
+	go func() {
+		defer r.asking.Store(false)
+		ctx, cancel := context.WithTimeout(ctx, stallAfter)
+		defer cancel()
+		fanout.All(of.Map.Shards[of.Index], func(address string) (taken bool, _ error) {
+			theirs, err := s.peers.Recall(ctx, address)
+			return err == nil && theirs.Seen.Shard == of.ID() && r.latest.CompareAndSwap(own, &theirs), err
+		})
+	}()
+}

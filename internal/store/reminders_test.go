@@ -1,0 +1,105 @@
+package store_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/gateway/ledger"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// remind tells some servers of the first shard what the managers have seen of it.
+func (c *cluster) remind(seen kv.Mark, servers ...*server) {
+	seen.Shard = c.shards.ID(0)
+	for _, s := range servers {
+		must.Eventually(c.t, "the server is reminded", func() bool {
+			_, err := c.manager.Remind(c.t.Context(), s.config.Address, kv.Reminder{Seen: seen, Lasting: true})
+			return err == nil
+		})
+	}
+}
+
+// addRemindedShard adds a first shard, which expects reminders.
+func (c *cluster) addRemindedShard(count int, database string) []*server {
+	servers := c.addShard(count, database)
+	must.Pass(c.t, c.manager.Configure(c.t.Context(), kv.Settings{Format: kv.RowFormat}))
+	c.remind(kv.Mark{}, servers...)
+	fill(c.t, c.store(), "first", 1)
+	return servers
+}
+
+func (c *cluster) shownMark() (mark kv.Mark) {
+	must.Eventually(c.t, "the shard shows a mark", func() bool {
+		mark = c.manager.Inspect(c.t.Context(), c.shards.Shards[0]).Mark
+		return mark.Clock != 0
+	})
+	return mark
+}
+
+// restartTogether gives each server's directory to change while all are stopped.
+func restartTogether(servers []*server, change func(dir string) error) {
+	for _, s := range servers {
+		s.stop()
+	}
+	for _, s := range servers {
+		must.Pass(s.t, change(s.config.Dir))
+		s.start()
+	}
+}
+
+var anyKey = kv.Key{Space: "any", Name: "key"}
+
+func TestAShardWithOldDisksNeverServes(t *testing.T) {
+	t.Parallel()
+	c, snapshots := newCluster(t), t.TempDir()
+	snapshot := func(dir string) string { return filepath.Join(snapshots, filepath.Base(dir)) }
+	servers := c.addRemindedShard(3, "")
+	seen := c.shownMark()
+	restartTogether(servers, func(dir string) error { return os.CopyFS(snapshot(dir), os.DirFS(dir)) })
+	c.remind(seen, servers...)
+	fill(t, c.store(), "lost", 10)
+	seen = c.shownMark()
+
+	restartTogether(servers, func(dir string) error {
+		must.Pass(t, os.RemoveAll(dir))
+		return os.Rename(snapshot(dir), dir)
+	})
+	c.wantRefusals(c.serving(servers), anyKey)
+	c.remind(seen, servers...)
+	c.wantRefusals(c.serving(servers), anyKey)
+	c.resume(0)
+	c.useKeys("after").want(ledger.Answered, true)
+}
+
+func TestALeaderThatTheManagersCannotReachIsRemindedByAFollower(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	servers := c.addRemindedShard(3, "")
+	before, seen := c.useKeys("before"), c.shownMark()
+	restartTogether(servers, func(string) error { return nil })
+	follower := servers[0]
+	if c.serving(servers) == follower {
+		follower = servers[1]
+	}
+	c.remind(seen, follower)
+	before.want(ledger.Answered, true)
+}
+
+func TestTheManagersSpeakForAServerThatIsSilentWhenItsDatabaseGoesBack(t *testing.T) {
+	t.Parallel()
+	database, c := startPostgres(t), newCluster(t)
+	servers := c.addRemindedShard(2, database.URL(database.Address))
+	servers[1].stop()
+	older := copyOf(t, database)
+	fill(t, c.store(), "lost", 10)
+	seen := c.shownMark()
+	servers[0].stop()
+	database.Crash()
+
+	servers[1].restartOn(older)
+	c.wantRefusals(c.serving(servers[1:]), anyKey)
+	c.remind(seen, servers[1])
+	must.Eventually(t, "the shard has stopped", func() bool { return c.stopped(0) })
+}

@@ -1,0 +1,19 @@
+# A shard that returned with old disks served as if nothing were lost
+
+- **Found by:** a model testing what the manual admits.
+- **How it showed:** All three servers returned with snapshots from 15 s before. 20 of 20 confirmed records read as absent, and `status` showed nothing.
+- **Cause:** The leading manager remembered how far a shard had come only on PostgreSQL. Even there it kept that in memory, and checked it a second after the shard had begun to serve.
+- **Fix:** The managers log each shard's last known commit, and remind every server of it four times a second. An embedded shard notes where its rows stood at each change of
+  leader, so it can tell whether they descend from that commit. A server serves nothing between its start and its first reminder, and stops the shard if the rows lack the commit.
+  A former group that starts from snapshots is in no map, so it is never reminded and never serves.
+- **The same on PostgreSQL:** A database that went back was served if the only witness stayed silent for 2 s. A server whose roll call is not fully answered now waits for a later reminder.
+- **Cost:** A shard whose servers have all restarted waits for the managers to have a leader. Each change of a shard's leader commits one row of up to 5 KiB, and the managers log
+  one entry a second while any shard commits. The rows and the managers' state need format 4.
+- **What cannot be noticed:** Take a shard whose disks are copied at 0 ms, just after the managers have asked, and whose servers all die at 100 ms. In one history it commits nothing
+  in between, and returns with its own disks. In the other it confirms a write, and returns with the copies. Every server and manager holds the same bytes in both, and the first is an
+  ordinary power cut, after which the shard must serve. The same holds for a database and its only witness, and for any span if the managers' disks go back as well.
+- **Weighed, and not built:** The client that was given the confirmation does know better. But its answer names no commit, the instant in it may be that of a batch which rightly
+  never committed, and another client may reach the shard first. Logging each commit with the managers before it is confirmed would put them on every write's path.
+- **A wrong turn:** The first draft stored why a shard had stopped in a new flag, which a server of v0.7.0 beside it could not have read.
+- **Tests:** `TestAShardWithOldDisksNeverServes`, `TestEveryLaterLeaderKnowsWhatAShardHasLost`, `TestALeaderThatTheManagersCannotReachIsRemindedByAFollower` and
+  `TestTheManagersSpeakForAServerThatIsSilentWhenItsDatabaseGoesBack`. `TestAServerThatLooksReplacedKeepsTheOnlyCopy` relied on the old disks serving, and now accepts the loss first.
