@@ -230,7 +230,7 @@ func TestAMemberWhoseDiskFailsIsReplaced(t *testing.T) {
 }
 
 // Two members go back to before a move. With the former holder, which is a spare by then, they are a whole group that has lost
-// the later writes, and the managers believe it. The successor, which now looks replaced, has the only copy of those.
+// the later writes, and the operator accepts that. The successor, which now looks replaced, has the only copy of those.
 func TestAServerThatLooksReplacedKeepsTheOnlyCopy(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{})
@@ -255,6 +255,8 @@ func TestAServerThatLooksReplacedKeepsTheOnlyCopy(t *testing.T) {
 	c.add(staying[0])
 	c.add(staying[1])
 	c.awaitState(admin.ServerMember, former)
+	c.awaitSettled()
+	c.ok("shard", "resume", "--accept-data-loss")
 	c.add(successor)
 	c.awaitStatus("the successor is a spare", func(s status) bool {
 		for range 10 { // The log must pass the successor's.

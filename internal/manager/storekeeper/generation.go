@@ -50,9 +50,9 @@ func (k *Keeper) beginGeneration(ctx context.Context, topology *kv.Topology, ask
 	if outdated := topology.Outdated(); outdated != "" {
 		return next, errors.New(outdated)
 	}
-	// Only a recovery stops an embedded shard, so that loss has been accepted. A database may have stopped by mistake.
+	// A recovery's loss has been accepted. Old disks or a database may have stopped a shard by mistake.
 	mayResume := func(i int) bool {
-		return asked.Cause == admin.Resumed || topology.Shards[i].Members != nil || topology.Shards[i].Held
+		return asked.Cause == admin.Resumed || topology.Shards[i].Members != nil && !topology.Shards[i].Rewound || topology.Shards[i].Held
 	}
 	var shards []int
 	for i, in := range topology.Shards {
