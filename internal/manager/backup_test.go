@@ -181,3 +181,18 @@ func TestAForgottenStoreStopsShippingUnlessARehearsalForgotIt(t *testing.T) {
 		})
 	}
 }
+
+func TestAMendedTargetIsSoonNoProblem(t *testing.T) {
+	simulateBackup(t, func(b *backedUp) {
+		b.startBackup(briefRetention)
+		away := filepath.Join(b.TempDir(), "away")
+		b.ok(os.Rename(b.target.Location, away))
+		time.Sleep(briefRetention)
+		b.wantProblem("no backup can be read")
+		b.ok(b.PlanBackup(b.Context(), kv.BackupPlan{Target: b.target, Retention: time.Hour}))
+		time.Sleep(2 * time.Second)
+		b.ok(os.Rename(away, b.target.Location))
+		time.Sleep(4 * time.Second)
+		b.equal(b.status().Store.Backup.Problem, "")
+	})
+}

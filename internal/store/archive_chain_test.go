@@ -103,3 +103,23 @@ func TestTheDefaultInstantIsFromBeforeAnAddedShardThatNeverShipped(t *testing.T)
 		t.Errorf("%d of %d records are restored", len(got), len(kept))
 	}
 }
+
+func TestWritesAfterAnOutageAreDatedAfterIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	s, other := c.addShard(1, "")[0], c.addShard(1, "")[0]
+	c.startBackup(c.backupDirectory())
+	key := kv.Key{Space: "t", Name: "k"}
+	for c.shards.Owner(key.Slot()) != 0 {
+		key.Name += "k"
+	}
+	other.stop() // So no majority tells the first shard the time before it is written to.
+	s.stop()
+	s.start()
+	writer, sent := c.client(pki.Process), kv.InstantOf(time.Now())
+	_, _, err := writer.Swap(t.Context(), kv.Write{Key: key, Value: []byte("v")})
+	must.Pass(t, err)
+	if writer.Instant() < sent {
+		t.Errorf("a write that was sent at %v is dated %v", sent, writer.Instant())
+	}
+}

@@ -91,6 +91,9 @@ func (s *shipper) shipBase(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if before.After > base.Index {
+		before.After = before.From // The replica's account of what it has applied may lag behind what was shipped.
+	}
 	s.update(func(p *kv.BackupProgress) {
 		if p.From == before.From {
 			p.Base, p.BaseAfter, p.Logged, p.Damage = base.Instant, before.After, 0, ""

@@ -28,10 +28,9 @@ func TestOneWrongClockIsOutvoted(t *testing.T) {
 	for _, servers := range [][]string{{"ahead", "a", "b"}, {"behind", "a", "b"}, {"ahead", "a", "down"}} {
 		var w wallClock
 		<-w.ask(t.Context(), read, firstOf(servers), true)
-		if got := w.read(); time.Until(got.Time()) > time.Hour {
+		if got := w.read(); time.Since(got.Time()).Abs() > time.Hour {
 			t.Errorf("%v agree on %v", servers, got)
 		}
-		must.Eventually(t, "the last answer has set the clock right", func() bool { return time.Since(w.read().Time()).Abs() < time.Hour })
 	}
 	var w wallClock
 	<-w.ask(t.Context(), read, firstOf([]string{"ahead", "down", "down"}), true)
