@@ -1,0 +1,17 @@
+# restore-reorders-requests
+
+**Found by** a model that read the code.
+
+**Symptom.** A restore could keep a client's later request and lose its earlier one, if they wrote to two shards whose clocks differ, and the later read nothing of the earlier.
+
+**Cause.** Each shard dated commits by its own servers' clocks.
+
+**Fix.** While the store is backed up, each leader asks every shard's servers for the time each second, and dates its commits by the shard that is furthest ahead. Records still expire by the shard's own time.
+
+**Cost.** One call a second from each leader to each store server.
+
+**Still open.** The order can be wrong while a leader has not heard of the fastest clock: for a second after that clock is set forward, or if the leader has been cut off from it since it began.
+Take two histories in which shard A is an hour ahead and B cannot reach it. In one, a client writes to A and then to B, through different nodes. In the other, it writes to B and then to A.
+Both shards see the same messages at the same readings of their clocks, so they ship the same backup. To order them, a commit would have to wait for another shard, and one shard's loss would stop all.
+
+**Test.** `TestShardsDateCommitsByTheClockThatIsFurthestAhead`. `TestShardsThatAreCutApartOrderTheirCommits` is an expected failure.
