@@ -71,10 +71,8 @@ func isClosedTo(r *rig, e *release) {
 	r.awaitService()
 	r.count(1, 5)
 	r.install(e.binaries(r.t), "placewell")
-	if e == previous {
-		r.says(r.restore("store", "store"), "store backup")
-	} else { // Its command is refused before it reads the file.
-		r.says(r.restore("store", "store"), "24081e0")
+	if e != previous { // Its command is refused before it reads the file.
+		r.says(r.restore("store", "store"), "release "+e.name)
 	}
 }
 

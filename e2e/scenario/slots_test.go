@@ -5,6 +5,7 @@ package scenario
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -88,20 +89,27 @@ func TestUpgradeMustEndBeforeASlotIsMoved(t *testing.T) {
 	r := newEarlierRig(t, previous)
 	second := r.newShard("second")
 	r.ok("shard", "add", addressesOf(second))
-	refused := func(refusal string) {
-		must.Eventually(t, "the refusal names "+refusal, func() bool {
-			err := r.try("shard", "remove", "2")
-			if err == nil {
-				t.Fatal("the shard was removed")
-			}
-			return strings.Contains(err.Error(), refusal)
-		})
-	}
 	r.restartOn(today(), r.Managers...)
-	refused("every store server must run v0.8.0")
+	r.awaitRefusedRemoval("every store server must run v0.8.0")
 	r.says(r.try("shard", "add", addressesOf(r.newShard("third"))), "every store server must run v0.8.0")
-	must.Pass(t, r.deploy(merging.binaries(t)+"/old", "--allow-breaking"))
-	refused("is built with v0.6.0")
+}
+
+func TestUpgradeOfTheProgramComesBeforeASlotIsMoved(t *testing.T) {
+	r := newEarlierRig(t, merging)
+	second := r.newShard("second")
+	r.ok("shard", "add", addressesOf(second))
+	r.restartOn(today(), slices.Concat(r.Managers, r.Shards[0], second, r.Machines)...)
+	r.awaitRefusedRemoval("is built with v0.6.0")
+}
+
+func (r *rig) awaitRefusedRemoval(refusal string) {
+	must.Eventually(r.t, "the refusal names "+refusal, func() bool {
+		err := r.try("shard", "remove", "2")
+		if err == nil {
+			r.t.Fatal("the shard was removed")
+		}
+		return strings.Contains(err.Error(), refusal)
+	})
 }
 
 func TestUpgradeCannotBeUndoneByADeployOnceASlotHasMoved(t *testing.T) {
