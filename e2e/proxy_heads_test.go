@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -18,16 +19,19 @@ func TestProxiesPassLargeHeadsAndRefuseHTTP10(t *testing.T) {
 	t.Parallel()
 	needProxies(t)
 	var runs atomic.Int32
+	heads := map[string][]string{"/long": {strings.Repeat("x", 65000)}, "/many": slices.Repeat([]string{"x"}, 65000/len("Link: x\r\n"))}
 	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPost {
 			runs.Add(1)
-			w.Header().Set("Content-Security-Policy", strings.Repeat("x", 40<<10))
+			w.Header()["Link"] = heads[r.URL.Path]
 		}
 	}))
 	defer gateway.Close()
 	for _, url := range startProxies(t, gateway.URL, gateway.URL, gateway.URL) {
-		if a := send(fresh, http.MethodPost, url); a.status != http.StatusOK {
-			t.Errorf("an answer with a large head gave %v", a)
+		for path := range heads {
+			if a := send(fresh, http.MethodPost, url+path); a.status != http.StatusOK {
+				t.Errorf("the head of %s gave %v", path, a)
+			}
 		}
 		before := runs.Load()
 		conn := must.Have(net.Dial("tcp", hostOf(url)))(t)
@@ -42,7 +46,10 @@ func TestProxiesPassLargeHeadsAndRefuseHTTP10(t *testing.T) {
 
 // A machine that loses power closes nothing, and the proxies' own timeouts are over a day.
 func TestProxiesProbeSilentGateways(t *testing.T) {
-	for file, setting := range map[string]string{"haproxy.cfg": "\n    option srvtcpka\n", "nginx.conf": "\n    proxy_socket_keepalive on;"} {
+	for setting, file := range map[string]string{
+		"\n    option srvtcpka\n": "haproxy.cfg", ":8080 tcp-ut 25s\n": "haproxy.cfg",
+		"\n    proxy_socket_keepalive on;": "nginx.conf", " net.ipv4.tcp_retries2=6": "nginx.conf",
+	} {
 		if !strings.Contains(string(must.Get(os.ReadFile("../deploy/"+file))), setting) {
 			t.Errorf("%s lacks %q", file, setting)
 		}

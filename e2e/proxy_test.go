@@ -32,6 +32,9 @@ func configure(t *testing.T, name string, gateways []string) (path, address stri
 	text := strings.NewReplacer("10.0.0.100:80", address, "10.0.1.1:8080", hostOf(gateways[0]),
 		"10.0.1.2:8080", hostOf(gateways[1]), "10.0.1.3:8080", hostOf(gateways[2]),
 	).Replace(string(must.Get(os.ReadFile("../deploy/" + name))))
+	if os.Geteuid() != 0 { // Only root can become another user.
+		text = strings.Replace(text, "    user haproxy\n    group haproxy\n", "", 1)
+	}
 	if strings.Contains(text, " 10.0.") {
 		t.Fatalf("%s has an address that the test does not replace", name)
 	}

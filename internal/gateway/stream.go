@@ -141,8 +141,11 @@ func (c *client) Head(status int, header relay.Fields) error {
 	if !headOnly && length < 0 {
 		s.protocol = (*request)(c).streamProtocol(status)
 	}
-	unchunked := !c.r.ProtoAtLeast(1, 1) || c.r.ProtoMajor == 1 && c.w.Header().Get("Transfer-Encoding") == "identity"
-	if unchunked && length < 0 && !headOnly {
+	// A handler may not turn chunking off, since a proxy passes a reset on as a clean end.
+	if c.w.Header().Get("Transfer-Encoding") == "identity" {
+		c.w.Header().Del("Transfer-Encoding")
+	}
+	if !c.r.ProtoAtLeast(1, 1) && length < 0 && !headOnly {
 		if s.unframed = socketOf(c.r); s.unframed != nil {
 			_ = s.unframed.SetLinger(0) // fails only if it is closed
 		}

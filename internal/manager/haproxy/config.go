@@ -37,6 +37,11 @@ type server struct {
 	weight        int
 }
 
+// line declares the server. It has a tcp-ut of its own, since HAProxy 2.6 takes none from default-server.
+func (s server) line() string {
+	return fmt.Sprintf("    server %s %s weight %d tcp-ut 25s", s.name, s.address, s.weight)
+}
+
 // backendsOf returns everyGateway, and then the routes' backends in the order in which they must be tried.
 func backendsOf(gateways *admin.Gateways) []backend {
 	// A retry goes to the next server in the list, which in order of hashes is seldom in the same rack or zone.
@@ -81,12 +86,12 @@ func render(backends []backend) string {
 	}
 	fmt.Fprintf(&text, "\nbackend %s from gateways\n", everyGateway)
 	for _, s := range backends[0].servers {
-		fmt.Fprintf(&text, "    server %s %s weight %d\n", s.name, s.address, s.weight)
+		fmt.Fprintf(&text, "%s\n", s.line())
 	}
 	for _, b := range backends[1:] {
 		fmt.Fprintf(&text, "\nbackend %s from gateways\n    balance roundrobin\n", b.name)
 		for _, s := range b.servers {
-			fmt.Fprintf(&text, "    server %s %s weight %d no-check track %s/%[1]s\n", s.name, s.address, s.weight, everyGateway)
+			fmt.Fprintf(&text, "%s no-check track %s/%s\n", s.line(), everyGateway, s.name)
 		}
 	}
 	return text.String()
