@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"hash/maphash"
 	"math"
 	"net/netip"
 	"reflect"
@@ -166,6 +167,8 @@ func TestTypesThatCannotTravelAreNamed(t *testing.T) {
 		reflect.TypeFor[struct{ F [2]func() }]():       ".F[] cannot travel",
 		reflect.TypeFor[struct{ Mu sync.Mutex }]():     ".Mu cannot travel",
 		reflect.TypeFor[map[uintptr]int]():             "[key] cannot travel",
+		reflect.TypeFor[struct{ seed maphash.Seed }](): "other hashes in each process",
+		reflect.TypeFor[ownSeed]():                     "other hashes in each process",
 		reflect.TypeFor[unique.Handle[int]]():          "depends on an address",
 		reflect.TypeFor[struct{ withAddress }]():       "",
 		reflect.TypeFor[struct{ *netip.AddrPort }]():   "",
@@ -315,3 +318,5 @@ func TestACopiedMapOfStructsIsItsOwn(t *testing.T) {
 		}
 	}
 }
+
+type ownSeed maphash.Seed

@@ -1,6 +1,7 @@
 package codec
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"reflect"
@@ -154,11 +155,17 @@ func unfit(t reflect.Type) string {
 	case reflect.Uintptr, reflect.UnsafePointer:
 		return "is an address"
 	}
-	switch t.PkgPath() {
+	pkg := t.PkgPath()
+	if t.Kind() == reflect.Struct && t.NumField() > 0 {
+		pkg = cmp.Or(t.Field(0).PkgPath, pkg) // A type that is defined as another has that one's fields.
+	}
+	switch pkg {
 	case "sync":
 		return "coordinates the goroutines of one process"
 	case "unique", "weak":
 		return "depends on an address"
+	case "hash/maphash":
+		return "gives other hashes in each process; use a hash with a fixed algorithm, such as hash/fnv"
 	}
 	return ""
 }

@@ -3,9 +3,11 @@ package codec
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"reflect"
 	"sync"
 	"time"
+	_ "time/tzdata" // A zone must mean the same on every machine, whatever that has installed.
 	"unsafe"
 )
 
@@ -29,7 +31,10 @@ const (
 	maxZoneName = 255
 )
 
-var errBadTime = errors.New("bad time")
+var (
+	errBadTime    = errors.New("bad time")
+	errNoSuchZone = errors.New("a *time.Location travels by its name, and the zone database lacks this one")
+)
 
 // timeCustom returns the custom for a type of package time, or one defined as it.
 func timeCustom(t reflect.Type) *custom {
@@ -57,7 +62,7 @@ func decodeTime(data []byte) (time.Time, error) {
 	if len(data) < instantSize {
 		return time.Time{}, errBadTime
 	}
-	location, err := decodeLocation(data[instantSize:])
+	location, err := decodeZone(data[instantSize:])
 	if err != nil || location == nil {
 		return time.Time{}, errBadTime
 	}
@@ -69,10 +74,23 @@ func appendLocation(buf []byte, l *time.Location) ([]byte, error) {
 	if l == nil {
 		return append(buf, zoneNone), nil
 	}
-	return zoneOf(time.Unix(0, 0).In(l)).append(buf), nil
+	encoded := zoneOf(time.Unix(0, 0).In(l)).append(buf)
+	_, err := decodeLocation(encoded[len(buf):])
+	return encoded, err
 }
 
+// decodeLocation refuses a zone whose rules cannot be found, since no one offset stands for them.
 func decodeLocation(data []byte) (*time.Location, error) {
+	location, err := decodeZone(data)
+	if err == nil && data[0] == zoneNamed {
+		if _, found := loadedZones.Load(location.String()); !found {
+			return nil, fmt.Errorf("%w: %q", errNoSuchZone, location)
+		}
+	}
+	return location, err
+}
+
+func decodeZone(data []byte) (*time.Location, error) {
 	switch {
 	case len(data) == 1 && (data[0] < zoneFixed || data[0] == zoneNone):
 		return zone{kind: data[0]}.location(), nil
