@@ -122,8 +122,8 @@ func AttemptCookie(name string) Option {
 // Call it instead of writing a response, and then return.
 func Fail(w http.ResponseWriter, r *http.Request, err error) { agent.Fail(w, r, err) }
 
-// Succeed says that the handler's 200 is a success, and is true whether or not a call or write
+// Succeed says that the handler's answer is a success, and is true whether or not a call or write
 // that ended with ErrUnknown has run. Without it such an answer gives way to the outcome
-// "unknown", since GraphQL and its like report errors inside a 200. Call it with the
+// "unknown", whatever its status. Call it with the
 // request's context, before you write the body. A GET without a key does not need it.
 func Succeed(ctx context.Context) { agent.Succeed(ctx) }

@@ -9,7 +9,7 @@ import (
 // that watches the same context may answer first, as a GraphQL server does at its deadline. So before an answer is
 // let through, the runtime looks at the contexts of the steps that are still under way.
 
-// A cancellable is a step whose context the program may end. It is listed until its outcome has been noted.
+// A cancellable is a step whose context the program may end, or that may outlast its handler. It is listed until its outcome has been noted.
 type cancellable struct {
 	ctx        context.Context
 	request    *request
@@ -21,6 +21,9 @@ type cancellables struct {
 	mu    sync.Mutex
 	first *cancellable
 }
+
+// mayBeLeftBehind reports whether the request can be answered while a step of the calling goroutine runs.
+func (r *request) mayBeLeftBehind() bool { return r.answers && !r.owner.IsCurrent() }
 
 func (r *request) listStep(ctx context.Context) *cancellable {
 	list := r.cancellables.Load()

@@ -12,7 +12,14 @@ import (
 )
 
 // A GraphQL server that has a deadline does this: it stops waiting for its resolver, and reports the error in a 200.
-func TestA200AfterAStepWasCancelledIsUnknown(t *testing.T) {
+func TestA200AfterAStepWasCancelledIsUnknown(t *testing.T) { checkGivingUp(t, context.WithCancel) }
+
+// The step's context then ends only as the handler or method returns.
+func TestA200ThatLeavesAStepRunningIsUnknown(t *testing.T) {
+	checkGivingUp(t, func(ctx context.Context) (context.Context, context.CancelFunc) { return ctx, func() {} })
+}
+
+func checkGivingUp(t *testing.T, derive func(context.Context) (context.Context, context.CancelFunc)) {
 	steps := map[string]func(context.Context) error{
 		"write": write,
 		"call": func(ctx context.Context) error {
@@ -27,7 +34,7 @@ func TestA200AfterAStepWasCancelledIsUnknown(t *testing.T) {
 		}{{false, []int{0, 1, 2}}, {false, []int{2}}, {true, []int{0, 1, 2}}, {true, []int{2}}} {
 			store := newSlowStore()
 			giveUp := func(ctx context.Context) error {
-				ctx, cancel := context.WithCancel(ctx)
+				ctx, cancel := derive(ctx)
 				defer cancel()
 				go func() { _ = step(ctx) }()
 				<-store.begun

@@ -246,7 +246,7 @@ func beginOperation(ctx context.Context, write bool) (charge table.Charge) {
 	if write {
 		f.scope.request.begin()
 		charge.Writing, charge.Refusal = f.scope.request, f.scope.request.admitStep(ctx)
-		if _, plain := ctx.(*frame); !plain && ctx.Err() == nil && ctx.Done() != f.Done() {
+		if _, plain := ctx.(*frame); (!plain && ctx.Done() != f.Done() || f.scope.request.mayBeLeftBehind()) && ctx.Err() == nil {
 			charge.Writing = f.scope.request.listStep(ctx)
 		}
 	}

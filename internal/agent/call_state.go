@@ -123,8 +123,8 @@ func (c *callState) begin(ctx context.Context, m *decl.Method) (err error) {
 	if c.cleanup.scope != nil {
 		a.noteDeadline(ctx, site.Node)
 	}
-	if c.apart {
-		c.cleanup.listed = s.request.listStep(ctx)
+	if c.apart || s.request.mayBeLeftBehind() {
+		c.cleanup.any, c.cleanup.listed = true, s.request.listStep(ctx)
 	}
 	if from.meter != nil {
 		c.cleanup.any, c.cleanup.meter, c.cleanup.paused = true, from.meter, from.meter.BeginCall(site.Edge)

@@ -8,14 +8,14 @@ import (
 	"github.com/placewell/placewell/internal/base/outcome"
 )
 
-// An answer that says that the work was not done invites a repeat, so it must give way to unknown if any
-// of the work may have been done. The runtime reads no body to learn that, but for a stream's last message.
+// An answer that says that the work was not done invites a repeat, so it must give way to unknown if any of the work
+// may have been done. So must one that says that it was done, if any of it may not have been.
 
 // errMayHideUnknown is the cause for a request whose answer may have been a success.
-var errMayHideUnknown = outcome.Unknown("the handler wrote a 200 after a call or write had ended unknown, " +
-	"and did not call Succeed to say that this is no report of an error")
+var errMayHideUnknown = outcome.Unknown("the handler answered though a call or write had ended unknown, " +
+	"and did not call Succeed to say that its answer is true either way")
 
-// Succeed marks the handler's 200 as a success. Outside a handler, it does nothing.
+// Succeed marks the handler's answer as a success. Outside a handler, it does nothing.
 func Succeed(ctx context.Context) {
 	if f := frameOf(ctx); f != nil && f == f.scope.request.handler {
 		f.scope.request.succeeded.Store(true)
@@ -52,15 +52,10 @@ func (w *response) isRead() bool {
 	return !w.keyed && (w.method == http.MethodGet || w.method == http.MethodHead || w.method == http.MethodOptions)
 }
 
-// mayHideUnknown reports whether what the handler writes now could be the report of an ErrUnknown. GraphQL, JSON-RPC
-// and their like put errors in the body of a 200, so only the handler can tell. gRPC and the protocols that have a last message say it there.
+// mayHideUnknown reports whether an answer that looks like a success would rest on an ErrUnknown. Only the handler can say that it does not.
 func (w *response) mayHideUnknown() bool {
 	r := w.scope.request
-	if !r.unknown.Load() || r.succeeded.Load() || w.isRead() || w.status > http.StatusOK || w.inMessages() {
-		return false
-	}
-	kind, _, _ := strings.Cut(w.Header().Get("Content-Type"), "+")
-	return kind != "application/grpc"
+	return r.unknown.Load() && !r.succeeded.Load() && !w.isRead() && w.status < http.StatusBadRequest
 }
 
 // overruled reports whether the answer is sure to give way to unknown. The client must then see no more of it, since

@@ -100,6 +100,8 @@ func (w *response) result(end ending) relay.Result {
 	case w.cutShort.Load():
 		// The handler may have had more to send, so neither its client nor a replay may take this part for all.
 		return relay.Result{Outcome: relay.Unknown, Retryable: end.err == nil, Cause: a.cause(errCutShort)}
+	case end.err == nil && w.mayHideUnknown():
+		return relay.Result{Outcome: relay.Unknown, Cause: a.cause(errMayHideUnknown)}
 	case end.err == nil && (!end.unknown || !w.reportsError()):
 		return relay.Result{Outcome: relay.Done}
 	case end.unknown || errors.Is(end.err, outcome.ErrUnknown) || w.scope.request.mayResume.Load():
@@ -239,8 +241,8 @@ func (w *response) ReadFrom(from io.Reader) (int64, error) {
 func (w *response) Flush() { _ = w.FlushError() }
 
 func (w *response) FlushError() error {
-	// An error waits for the handler's return while something is in doubt.
-	if w.scope.request.inDoubt() && !w.Streaming() && w.reportsError() {
+	// An answer that may give way to unknown waits for the handler's return.
+	if w.scope.request.inDoubt() && !w.Streaming() && (w.reportsError() || w.mayHideUnknown()) {
 		return nil
 	}
 	if strings.HasPrefix(w.Header().Get("Content-Type"), "text/event-stream") {

@@ -3,6 +3,7 @@ package agent_test
 import (
 	"bytes"
 	"compress/gzip"
+	"context"
 	"io"
 	"net/http"
 	"testing"
@@ -33,7 +34,7 @@ func TestAnErrorInAStreamsLastMessageGivesWayToUnknown(t *testing.T) {
 		store, body := newSlowStore(), "\x00\x00\x00\x00\x01\x82"+string([]byte{c.flags, 0, 0, 0, byte(len(c.last))})+c.last
 		p := start(t, store, front(func(w http.ResponseWriter, r *http.Request) {
 			if c.inDoubt {
-				_ = store.giveUpOnAWrite(r.Context())
+				_ = store.giveUpOnAWrite(context.WithoutCancel(r.Context()))
 			}
 			w.Header().Set("Content-Type", c.kind)
 			_, _ = w.Write([]byte(body[:8]))
@@ -51,7 +52,7 @@ func TestAnEncodedStreamIsNotTakenForALastMessage(t *testing.T) {
 	store := newSlowStore()
 	defer close(store.release)
 	p := start(t, store, front(func(w http.ResponseWriter, r *http.Request) {
-		_ = store.giveUpOnAWrite(r.Context())
+		_ = store.giveUpOnAWrite(context.WithoutCancel(r.Context()))
 		w.Header().Set("Content-Type", "application/connect+proto")
 		w.Header().Set("Content-Encoding", "gzip")
 		_ = gzip.NewWriter(w).Close()

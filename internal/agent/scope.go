@@ -39,8 +39,10 @@ type request struct {
 	chain    chain
 	// recursive is set if the work came from another process along a cycle, and
 	// ranAway once a recursion within it has passed a bound.
-	recursive bool
 	ranAway   atomic.Bool
+	recursive bool
+	// answers is set if it is a handler or a method, whose caller is told an outcome.
+	answers bool
 	// over is set once its task, handler or method has returned, and endedAfter is then how many looks a drain had begun.
 	over       atomic.Bool
 	endedAfter atomic.Uint32

@@ -166,7 +166,7 @@ func (a *Agent) admit(ctx context.Context, e *versionState, edge *traffic.Edge, 
 	f := a.arrive(ctx, e, edge.To, depth)
 	s := f.scope
 	defer s.end()
-	s.request.owner = goroutine.Current()
+	s.request.owner, s.request.answers = goroutine.Current(), true
 	generation, lasted := edge.Generation(), false
 	defer func() {
 		if end.late == nil && (lasted || s.own.Err() == nil) {
