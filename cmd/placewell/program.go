@@ -54,26 +54,49 @@ func prepare(ctx context.Context, out io.Writer, source string, chosen settings,
 		}
 	}
 	if err == nil {
-		err = checkBinary(native, source, platform, info.IsDir())
+		p.binary, err = steadyCopy(p.binary, scratch, func() error {
+			if err := checkBinary(native, source, platform, info.IsDir()); err != nil {
+				return err
+			}
+			return p.describe(ctx, native, source, chosen, scratch)
+		})
 	}
-	if err != nil {
-		return p, err
-	}
+	return p, err
+}
+
+// describe fills in the release from what the native binary says of itself.
+func (p *program) describe(ctx context.Context, native, source string, chosen settings, scratch string) (err error) {
 	// The binary checks the very bytes that will be deployed. Only this user can read scratch.
 	config := filepath.Join(scratch, defaultConfig)
 	if err := os.WriteFile(config, chosen.text, 0o600); err != nil {
-		return p, err
+		return err
 	}
 	defer os.Remove(config)
 	p.release.Config = chosen.text
 	switch p.release.Program, err = probe.Describe(ctx, native, config); {
 	case err != nil && chosen.keep && len(chosen.text) > 0:
-		return p, fmt.Errorf("%s, with the settings of version %d: %w\ngive it others with --config FILE, or none with --no-config",
+		return fmt.Errorf("%s, with the settings of version %d: %w\ngive it others with --config FILE, or none with --no-config",
 			source, chosen.before.Version, err)
 	case err != nil:
-		return p, fmt.Errorf("%s: %w", source, err)
+		return fmt.Errorf("%s: %w", source, err)
 	}
-	return p, nil
+	return nil
+}
+
+// steadyCopy runs inspect, and returns a copy in scratch of the binary as that saw it. A build may replace the original before it has been hashed and sent.
+func steadyCopy(binary, scratch string, inspect func() error) (string, error) {
+	before, err := os.ReadFile(binary)
+	if err == nil {
+		err = inspect()
+	}
+	if err != nil {
+		return "", err
+	}
+	if after, _ := os.ReadFile(binary); !bytes.Equal(before, after) { // One that cannot be read has changed too.
+		return "", fmt.Errorf("%s changed while it was being read; nothing was deployed", binary)
+	}
+	copied := filepath.Join(scratch, "deployed")
+	return copied, os.WriteFile(copied, before, 0o700)
 }
 
 // clusterPlatform returns what every machine runs, and guesses if there is none.
