@@ -77,10 +77,16 @@ func (j *judging) notesFor(before, next *rollout.State) []records.Write {
 // comparedWith returns the version against which green is judged.
 func comparedWith(state *rollout.State, green rollout.Rollout) control.Version {
 	blue := state.Before(green.Version)
-	if green.Rollback { // It tries a bad release's settings on the binary before that release.
-		return state.Before(blue)
+	if !green.Rollback {
+		return blue
 	}
-	return blue
+	// It tries some of a bad release's settings on the binary before that release, as other rollbacks may have done.
+	for _, left := range state.Rollouts {
+		if left.Version == blue {
+			return comparedWith(state, left)
+		}
+	}
+	return 0
 }
 
 func (r *leaderState) runJudge() {

@@ -84,7 +84,11 @@ func (r *leaderState) aim(request rollout.Request, d admin.Deploy) (a aimed, err
 			return aimed{repeats: undoing.Version}, nil
 		}
 	}
-	a, err = r.aimAt(state, request, d.WithSettings || state.Undoes(request.Target))
+	choose := carried
+	if d.WithSettings || state.Undoes(request.Target) {
+		choose = nil
+	}
+	a, err = r.aimAt(state, request, choose)
 	if err != nil {
 		return a, err
 	}
@@ -94,8 +98,17 @@ func (r *leaderState) aim(request rollout.Request, d admin.Deploy) (a aimed, err
 	return a, nil
 }
 
-// aimAt is aim for a request that has its target.
-func (r *leaderState) aimAt(state *rollout.State, request rollout.Request, withSettings bool) (a aimed, err error) {
+// carried chooses the settings of an operator's rollback.
+func carried(serving, earlier *control.Release) ([]byte, error) {
+	if earlier.Binary == serving.Binary {
+		return earlier.Config, nil
+	}
+	text, _, err := admin.CarrySettings(serving, earlier)
+	return text, err
+}
+
+// aimAt is aim for a request that has its target. Choose returns its settings. If it is nil, they are the earlier ones.
+func (r *leaderState) aimAt(state *rollout.State, request rollout.Request, choose func(serving, earlier *control.Release) ([]byte, error)) (a aimed, err error) {
 	if err := r.checkLibrary(request.Target); err != nil {
 		return a, fmt.Errorf("the build of version %d cannot be restored: %w", request.Target, err)
 	}
@@ -108,19 +121,18 @@ func (r *leaderState) aimAt(state *rollout.State, request rollout.Request, withS
 	if admin.IsSealed(earlier.Config) {
 		return a, fmt.Errorf("the settings of version %d are %w", request.Target, admin.ErrSealed)
 	}
-	if admin.IsSealed(serving.Config) && !withSettings {
+	if admin.IsSealed(serving.Config) && choose != nil {
 		return a, fmt.Errorf("the serving settings are %w", admin.ErrSealed)
 	}
 
 	a = aimed{request: request, release: *earlier}
-	var kept []string
-	if !withSettings && earlier.Binary != serving.Binary {
-		if a.release.Config, kept, err = admin.CarrySettings(serving, earlier); err != nil {
+	if choose != nil {
+		if a.release.Config, err = choose(serving, earlier); err != nil {
 			return a, err
 		}
 	}
 	var notes []string
-	if len(kept) > 0 {
+	if kept := admin.Differing(earlier.Config, a.release.Config, slices.Concat(serving.Program.Settings, earlier.Program.Settings)); kept != nil {
 		a.request.Build = build
 		a.request.Build.Origin = state.Last + 1
 		notes = append(notes, admin.NotRestored+strings.Join(kept, ", "))
@@ -143,9 +155,13 @@ func (r *leaderState) target(state *rollout.State, to control.Version) (control.
 	if undoing.Version != 0 && (state.Active().Version != 0 || time.Since(undoing.Ended) < sameIncident) {
 		return restored, nil
 	}
-	for _, build := range slices.Backward(state.Earlier) {
+	for i, build := range slices.Backward(state.Earlier) {
+		// An earlier deploy of what has been rolled back since is no better. Another binary's settings would be carried to it.
+		leftSince := func(later rollout.Build) bool {
+			return later.Bad && later.Binary == build.Binary && (build.Binary != state.Serving.Build.Binary || r.twins(build, later))
+		}
 		switch {
-		case build.Bad || build.Origin == restored || r.twins(build, state.Serving.Build):
+		case slices.ContainsFunc(state.Earlier[i:], leftSince) || build.Origin == restored || r.twins(build, state.Serving.Build):
 		case undoing.Version != 0:
 			return 0, fmt.Errorf("version %d is a rollback already, to the build of version %d; `placewell rollback %d` goes further back",
 				undoing.Version, restored, build.Origin)

@@ -39,6 +39,10 @@ type rolloutRunner struct {
 
 func (c *rolloutRunner) pass() time.Duration {
 	facts := c.observe()
+	var rejected []string
+	if state := c.state(); facts.Failed != "" && undoesWithKeptSettings(state, state.Active()) {
+		rejected = c.rejectedSettings(state.Active())
+	}
 	c.deciding.Lock()
 	defer c.deciding.Unlock()
 	if c.ctx.Err() != nil {
@@ -53,8 +57,9 @@ func (c *rolloutRunner) pass() time.Duration {
 	c.mu.Unlock()
 
 	waiting := action.Waiting + c.nameBlockers(action.Blockers)
+	var added *control.Release
 	if action.Commit != nil && facts.Failed != "" {
-		action.Commit = c.undoWithSettings(action.Commit, c.state().Active())
+		action.Commit, added = c.undoAgain(action.Commit, c.state().Active(), rejected)
 	}
 	if action.Commit != nil {
 		if err := c.stores.Permit(c.state(), action.Commit); err != nil {
@@ -65,7 +70,7 @@ func (c *rolloutRunner) pass() time.Duration {
 	if action.Commit != nil {
 		err := c.keepSettings()
 		if err == nil {
-			err = c.advance(action.Commit, nil)
+			err = c.advance(action.Commit, added)
 		}
 		if err == nil || c.ctx.Err() != nil {
 			return 0

@@ -3,54 +3,104 @@ package manager
 import (
 	"cmp"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/notice"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/rollout"
 )
 
-// The runtime's rollback of a bad version keeps the serving settings, as an operator's does. If they differ from
-// the earlier ones, they may be the fault, so that rollback is judged too. The earlier values return only if the
-// earlier binary cannot take the later ones, or fails with them. Either way, the bad build does not go on serving.
+// The runtime's rollback of a bad version keeps the serving settings, as an operator's does, since one may be a rotated key. If they differ
+// from the earlier ones, they may be the fault, so that rollback is judged too. Only once the earlier binary has failed with them do
+// earlier values return, in as many rollbacks as it takes: first those that it rejects, then those that hold no text, and last the rest.
 
 // undo queues the rollback of a version that was judged bad. The caller holds r.deciding.
 func (r *leaderState) undo(state *rollout.State, bad rollout.Rollout) (*rollout.State, *control.Release, error) {
-	request := undoRequest(state, bad.Version, cmp.Or(bad.Target, state.Earlier[len(state.Earlier)-1].Origin))
-	request.Exempt = bad.Exempt // The kept settings may be what makes those changes.
-	a, err := r.aimAt(state, request, false)
-	if err != nil {
-		a, err = r.aimAt(state, request, true)
+	return r.queueUndo(state, bad, cmp.Or(bad.Target, state.Earlier[len(state.Earlier)-1].Origin), func(serving, earlier *control.Release) ([]byte, error) {
+		if serving.Binary == earlier.Binary {
+			return stepBack(serving, earlier, nil)
+		}
+		text, _, err := admin.Carry(serving, earlier)
+		return text, err
+	})
+}
+
+// undoAgain is given the state that drops a rollout which cannot start. If that was the runtime's rollback, and it kept
+// some of the serving settings, the result also queues one that keeps fewer. The caller holds r.deciding.
+func (r *leaderState) undoAgain(dropped *rollout.State, failed rollout.Rollout, rejected []string) (*rollout.State, *control.Release) {
+	if !undoesWithKeptSettings(dropped, failed) || dropped.Find(failed.ID).Phase != rollout.Dropped {
+		return dropped, nil
 	}
+	next, added, err := r.queueUndo(dropped, failed, failed.Target, func(_, earlier *control.Release) ([]byte, error) {
+		return stepBack(r.release(failed.Build.Origin), earlier, rejected)
+	})
+	if err != nil {
+		r.Logger.Warn("cannot roll back with the earlier settings", "version", dropped.Serving.Version, "cause", err)
+		return dropped, nil
+	}
+	return next.UndoneBy(next.Last), added
+}
+
+func undoesWithKeptSettings(state *rollout.State, r rollout.Rollout) bool {
+	return r.ID == undoID(state.Serving.Version, r.Version-1) && r.Build.Origin == r.Version
+}
+
+// stepBack returns the settings to try once the earlier binary has failed with those of tried.
+func stepBack(tried, earlier *control.Release, rejected []string) ([]byte, error) {
+	if rejected == nil {
+		_, rejected = admin.DifferingByText(tried.Config, earlier.Config, earlier.Program.Settings)
+	}
+	if rejected == nil {
+		return earlier.Config, nil
+	}
+	return admin.PutBack(tried.Config, earlier.Config, rejected)
+}
+
+// queueUndo queues a rollback of the version that serves, which is judged as the last rollout was if it keeps any setting.
+func (r *leaderState) queueUndo(
+	state *rollout.State, last rollout.Rollout, target control.Version, choose func(serving, earlier *control.Release) ([]byte, error),
+) (*rollout.State, *control.Release, error) {
+	request, serving := undoRequest(state, state.Serving.Version, target), r.release(state.Serving.Build.Origin)
+	request.Exempt = last.Exempt // The kept settings may be what makes those changes.
+	if admin.IsSealed(serving.Config) {
+		choose = nil
+	}
+	a, err := r.aimAt(state, request, choose)
 	if err != nil {
 		return nil, nil, err
 	}
+	a.request.Note.Revived = fmt.Sprintf("%.*s", maxNote, strings.Join(admin.Revived(serving, &a.release), ", "))
 	next, err := state.Submit(a.request, time.Now())
 	if err != nil || a.request.Build.Origin == 0 {
 		return next, nil, err
 	}
 	a.release.Version = next.Last
-	next = next.Watch(next.Last, bad.JudgeFor)
-	return next, &a.release, nil
+	return next.Watch(next.Last, last.JudgeFor), &a.release, nil
 }
 
-// undoWithSettings is given the state that drops a rollout which cannot start. If that was the runtime's rollback, and it kept
-// the serving settings, the result also queues one with the earlier settings. The caller holds r.deciding.
-func (r *leaderState) undoWithSettings(dropped *rollout.State, failed rollout.Rollout) *rollout.State {
-	bad := dropped.Serving.Version
-	keptSettings := failed.Build.Origin == failed.Version
-	if failed.ID != undoID(bad, failed.Version-1) || !keptSettings || dropped.Find(failed.ID).Phase != rollout.Dropped {
-		return dropped
+// revivals tells of the texts that the runtime has put back since an operator last chose what serves.
+func revivals(state *rollout.State) []notice.Notice {
+	var names []string
+	var since time.Time
+	for _, r := range slices.Backward(state.Rollouts) {
+		if r.Cut.IsZero() {
+			continue
+		}
+		if r.ID != undoID(state.Before(r.Version), r.Version-1) {
+			break
+		}
+		if r.Note.Revived != "" {
+			names, since = append(names, r.Note.Revived), r.Cut
+		}
 	}
-	a, err := r.aimAt(dropped, undoRequest(dropped, bad, failed.Target), true)
-	var next *rollout.State
-	if err == nil {
-		next, err = dropped.Submit(a.request, time.Now())
+	if names == nil {
+		return nil
 	}
-	if err != nil {
-		r.Logger.Warn("cannot roll back with the earlier settings", "version", bad, "cause", err)
-		return dropped
-	}
-	return next.UndoneBy(next.Last)
+	return []notice.Notice{{Subject: notice.Subject{Kind: "settings_put_back"}, Since: since, Text: fmt.Sprintf(
+		"An automatic rollback has put back the earlier value of %s. If that is a key which you had rotated, deploy the new one again.", strings.Join(names, ", "))}}
 }
 
 // undoRequest has no AllowBreaking, so Submit refuses a build that could not read what the bad one writes.

@@ -18,10 +18,21 @@ import (
 // NotRestored begins the Settings of a rollback that keeps some in place of its target's.
 const NotRestored = "does not restore "
 
-// CarrySettings returns the settings with which a rollback runs an earlier release's binary. Their values come from one file.
-// That is the earlier one if the two agree in all that both binaries know. Otherwise it is the serving one, without
-// the settings that the earlier binary would reject, and kept names those in which they disagree.
+// CarrySettings is Carry for an operator, who is refused what cannot be carried. Kept names the settings that differ from the earlier ones.
 func CarrySettings(serving, earlier *control.Release) (text []byte, kept []string, _ error) {
+	text, unmatched, err := Carry(serving, earlier)
+	if unmatched != nil {
+		return nil, nil, fmt.Errorf("the earlier binary takes more of each item in %s than the serving one, and the items have changed; "+
+			"pass --with-settings, or deploy that binary with --config", strings.Join(unmatched, ", "))
+	}
+	return text, Differing(earlier.Config, text, slices.Concat(serving.Program.Settings, earlier.Program.Settings)), err
+}
+
+// Carry returns the settings with which a rollback runs an earlier release's binary. They are the serving ones,
+// without those that the binary would reject. What only the earlier binary knows has its earlier value.
+//
+// Unmatched names the lists and maps for which that cannot be done, since their items have changed. They are as they were earlier.
+func Carry(serving, earlier *control.Release) (text []byte, unmatched []string, _ error) {
 	now, err := knownTo(earlier).trimFile(serving.Config, keepEmptied)
 	if err != nil {
 		return nil, nil, err
@@ -36,19 +47,47 @@ func CarrySettings(serving, earlier *control.Release) (text []byte, kept []strin
 		return nil, nil, err
 	}
 	listed := slices.Concat(serving.Program.Settings, earlier.Program.Settings)
-	kept = differing(then, now, listed)
-	switch lacking := differing(then, earlier.Config, listed); {
-	case kept == nil, differing(bare, now, listed) == nil:
+	switch {
+	case Differing(then, now, listed) == nil, Differing(bare, now, listed) == nil:
 		return earlier.Config, nil, nil
-	case lacking != nil:
-		return nil, nil, fmt.Errorf("the serving settings have changed %s, and lack all or part of %s, which only the earlier binary takes; "+
-			"pass --with-settings, or deploy that binary with --config", strings.Join(kept, ", "), strings.Join(lacking, ", "))
+	case Differing(then, earlier.Config, listed) == nil:
+		return now, nil, nil
 	}
-	return now, kept, nil
+	var c carrier
+	given := parse(serving.Config)
+	merged := c.table("", given, parse(earlier.Config), knownTo(serving), knownTo(earlier))
+	if text, err = spell(merged, given, serving.Config, earlier.Config); err != nil || c.unmatched == nil {
+		return text, nil, err
+	}
+	text, err = PutBack(text, earlier.Config, c.unmatched)
+	return text, slices.Compact(slices.Sorted(slices.Values(c.unmatched))), err
 }
 
-// differing names the settings in which two files differ.
-func differing(a, b []byte, listed []string) []string {
+func parse(text []byte) map[string]any {
+	file := map[string]any{}
+	_ = toml.Unmarshal(textfile.Decode(text), &file) // A program has accepted it.
+	return file
+}
+
+// spell writes a file that was made of two. Its tables are spelt as in later if they are among those given, and otherwise as in earlier.
+func spell(file, given map[string]any, later, earlier []byte) ([]byte, error) {
+	isGiven := func(path []string) bool {
+		table := given
+		for _, key := range path {
+			table, _ = table[spelling(table, key, known{"": nil})].(map[string]any)
+		}
+		return table != nil
+	}
+	w := speller{inline: slices.Concat(
+		slices.DeleteFunc(settings.InlineTables(textfile.Decode(later)), func(path []string) bool { return !isGiven(path) }),
+		slices.DeleteFunc(settings.InlineTables(textfile.Decode(earlier)), isGiven),
+	)}
+	err := w.table(nil, file)
+	return w.text.Bytes(), err
+}
+
+// Differing names the settings in which two files differ.
+func Differing(a, b []byte, listed []string) []string {
 	inA, inB := flatten(a, listed...), flatten(b, listed...)
 	either := maps.Clone(inA)
 	maps.Copy(either, inB)
@@ -98,15 +137,11 @@ const (
 
 // trimFile returns a file with only the settings that are known.
 func (k known) trimFile(original []byte, rule emptied) ([]byte, error) {
-	text := textfile.Decode(original)
-	var file map[string]any
-	_ = toml.Unmarshal(text, &file) // A program has accepted it.
+	file := parse(original)
 	if !k.trim(file, rule) {
 		return original, nil
 	}
-	w := speller{inline: settings.InlineTables(text)}
-	err := w.table(nil, file)
-	return w.text.Bytes(), err
+	return spell(file, file, original, nil)
 }
 
 // trim deletes the unknown settings within a value, and reports whether there were any.

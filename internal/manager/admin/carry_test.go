@@ -9,7 +9,6 @@ import (
 )
 
 func TestARollbackCarriesTheSettingsThatItsBinaryKnows(t *testing.T) {
-	const refused = "refused"
 	release := func(config string, known ...string) *control.Release {
 		return &control.Release{Config: []byte(config), Program: control.Program{Settings: known}}
 	}
@@ -25,10 +24,10 @@ func TestARollbackCarriesTheSettingsThatItsBinaryKnows(t *testing.T) {
 		"a map":                  {release("m.b = 2", "m.*"), release("m.a = 1", "m.*"), "m.b = 2", "[m.*]"},
 		"a capital":              {release("m.fee = 1", "m.Fee", "m.OldKey"), release("m.oldkey = 1", "m.Fee", "m.OldKey"), "m.fee = 1", "[m.fee m.oldkey]"},
 		"a nested new one":       {release("m.r = {a = 2, b = 1}", "m.r.a", "m.r.b"), release("m.r.a = 1", "m.r.a"), "m.r = {a = 2}", "[m.r]"},
-		"a nested old one":       {release("m.r.A = 2", "m.r.a"), release("m.r = {a = 1, b = 1}", "m.r.a", "m.r.b"), "", refused},
-		"its table unset":        {release("", "m.r.a"), release("m.r = {a = 1, b = 1}", "m.r.a", "m.r.b"), "", refused},
+		"a nested old one":       {release("m.r.A = 2", "m.r.a"), release("m.r = {a = 1, b = 1}", "m.r.a", "m.r.b"), "m.r.A = 2\nm.r.b = 1", "[m.r]"},
+		"its table unset":        {release("", "m.r.a"), release("m.r = {a = 1, b = 1}", "m.r.a", "m.r.b"), "m.r = {b = 1}", "[m.r]"},
 		"in a list":              {release("m.l = [{a = 1, c = 1}]", "m.l.a", "m.l.c"), release("m.l = [{a = 1, b = 1}]", "m.l.a", "m.l.b"), "m.l = [{a = 1, b = 1}]", "[]"},
-		"in a map":               {release("m.p.x.a = 2", "m.p.*.a"), release("m.p = {x = {a = 1, b = 1}, y.b = 1}", "m.p.*.a", "m.p.*.b"), "", refused},
+		"in a map":               {release("m.p.x.a = 2", "m.p.*.a"), release("m.p = {x = {a = 1, b = 1}, y.b = 1}", "m.p.*.a", "m.p.*.b"), "m.p.x.a = 2\nm.p.x.b = 1", "[m.p]"},
 		"a dotted key":           {release("m.'x.com' = 2", "m.*"), release("m.x = 1", "m.x", "m.x.com"), "m.'x.com' = 2", "[m.*]"},
 		"a key and a longer one": {release("m.x.a = 2\nm.'x.com'.a = 1", "m.*.a"), release("m.x.a = 1\nm.'x.com'.a = 1", "m.*.a"), "m.x.a = 2\nm.'x.com'.a = 1", "[m.*]"},
 		"a key's case":           {release("m.X = 1", "m.*"), release("m.x = 1", "m.*"), "m.X = 1", "[m.*]"},
@@ -37,14 +36,12 @@ func TestARollbackCarriesTheSettingsThatItsBinaryKnows(t *testing.T) {
 		"its table removed too":  {release("", "m.r.a"), release("m.r.b = 1", "m.r.a", "m.r.b"), "m.r.b = 1", "[]"},
 		"its braces removed too": {release("", "m.r.a"), release("m.r = {b = 1}", "m.r.a", "m.r.b"), "m.r = {b = 1}", "[]"},
 		"its header left":        {release("[m.r]", "m.r.a"), release("m.r.b = 1", "m.r.a", "m.r.b"), "m.r.b = 1", "[]"},
-		"its entry removed too":  {release("", "m.p.*.a"), release("m.p.x.b = 1", "m.p.*.a", "m.p.*.b"), "", refused},
+		"its entry removed too":  {release("", "m.p.*.a"), release("m.p.x.b = 1", "m.p.*.a", "m.p.*.b"), "", "[m.p]"},
+		"rotated beside removed": {release("m.key = 2", "m.key"), release("m.key = 1\nm.old = 1", "m.key", "m.old"), "m.key = 2\nm.old = 1", "[m.key]"},
 		"new in a changed list":  {release("m.l = [{a = 2, c = 1}]", "m.l.a", "m.l.c"), release("m.l = [{a = 1}]", "m.l.a"), "m.l = [{a = 2}]", "[m.l]"},
 		"under double headers":   {release("m.k = 2\n[[n.l]]\np = {a = 1}", "m.k", "n.l.p.*"), release("m.k = 1\n[[n.l]]\np = {a = 1}", "m.k", "n.l.p.*"), "m.k = 2\n[[n.l]]\np = {a = 1}", "[m.k]"},
 	} {
 		text, kept, err := admin.CarrySettings(c.serving, c.earlier)
-		if c.kept == refused && err != nil {
-			continue
-		}
 		if differs := admin.ChangedSettings([]byte(c.want), text); err != nil || differs != "" || fmt.Sprint(kept) != c.kept {
 			t.Errorf("%s: %q keeps %v: %v", name, text, kept, err)
 		}
@@ -87,15 +84,15 @@ func TestARollbackGivesNoItemAnothersSetting(t *testing.T) {
 		Config:  []byte("m.l = [{name = 'sea', fee = 5}, {name = 'air', fee = 900}]\nm.p.x.name = 'a'\nm.p.x.fee = 1"),
 		Program: control.Program{Settings: append([]string{"m.l.fee", "m.p.*.fee"}, known...)},
 	}
-	for _, serving := range []string{
-		"m.l = [{name = 'air'}, {name = 'sea'}]",
-		"m.l = [{name = 'air'}]",
-		"m.l = [{name = 'sea'}, {name = 'rail'}]",
-		"m.l = [{name = 'sea'}, {name = 'air'}, {name = 'rail'}]",
-		"m.p.y.name = 'b'",
+	for serving, want := range map[string]string{
+		"m.l = [{name = 'air'}, {name = 'sea'}]":                  "m.l = [{name = 'air', fee = 900}, {name = 'sea', fee = 5}]",
+		"m.l = [{name = 'air'}]":                                  "m.l = [{name = 'air', fee = 900}]",
+		"m.l = [{name = 'sea'}, {name = 'rail'}]":                 "",
+		"m.l = [{name = 'sea'}, {name = 'air'}, {name = 'rail'}]": "",
+		"m.p.y.name = 'b'":                                        "",
 	} {
 		text, _, err := admin.CarrySettings(&control.Release{Config: []byte(serving), Program: control.Program{Settings: known}}, earlier)
-		if err == nil {
+		if (err != nil) != (want == "") || admin.ChangedSettings([]byte(want), text) != "" {
 			t.Errorf("%s gave %q, %v", serving, text, err)
 		}
 	}

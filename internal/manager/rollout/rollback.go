@@ -20,6 +20,8 @@ type Note struct {
 	Credential string `cbor:",omitempty"`
 	// Settings names the settings that it changes, and never holds their values.
 	Settings string `cbor:",omitempty"`
+	// Revived names those of them that may be rotated keys, if the runtime put them back.
+	Revived string `cbor:",omitempty"`
 }
 
 // Unjudged reports whether the rollout has been cut to and awaits its verdict. It does not

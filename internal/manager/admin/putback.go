@@ -1,0 +1,73 @@
+package admin
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/placewell/placewell/internal/cluster/control"
+)
+
+// PutBack returns the later file with the named settings as the earlier one has them. The names are those of Differing.
+func PutBack(later, earlier []byte, names []string) ([]byte, error) {
+	file, given, then := parse(later), parse(later), tables(earlier)
+	for _, name := range names {
+		module, setting, _ := strings.Cut(name, ".")
+		named := func(key string, _ any) bool { return setting == "*" || strings.EqualFold(key, setting) }
+		table, has := file[module].(map[string]any)
+		if !has {
+			table = map[string]any{}
+		}
+		maps.DeleteFunc(table, named)
+		if setting == "*" {
+			delete(given, module)
+		} else if left, ok := given[module].(map[string]any); ok {
+			maps.DeleteFunc(left, named)
+		}
+		for key, value := range then[module] {
+			if named(key, value) {
+				table[key] = value
+			}
+		}
+		file[module] = table
+	}
+	return spell(file, given, later, earlier)
+}
+
+// DifferingByText divides Differing by whether either value holds text, and so may be a key or a password. A duration is not text.
+func DifferingByText(a, b []byte, listed []string) (texts, others []string) {
+	inA, inB := flatten(a, listed...), flatten(b, listed...)
+	for _, name := range Differing(a, b, listed) {
+		if holdsText(inA[name]) || holdsText(inB[name]) {
+			texts = append(texts, name)
+		} else {
+			others = append(others, name)
+		}
+	}
+	return texts, others
+}
+
+func holdsText(value any) bool {
+	switch value := value.(type) {
+	case given:
+		return holdsText(value.value)
+	case []any:
+		return slices.ContainsFunc(value, holdsText)
+	case map[string]any:
+		return true // The keys of a map may be secrets too.
+	case string:
+		_, err := time.ParseDuration(value)
+		return err != nil
+	}
+	return false
+}
+
+// Revived names the settings with text that both binaries know, and that a rollback changes.
+func Revived(serving, rollback *control.Release) []string {
+	texts, _ := DifferingByText(serving.Config, rollback.Config, slices.Concat(serving.Program.Settings, rollback.Program.Settings))
+	return slices.DeleteFunc(texts, func(name string) bool {
+		module, setting, _ := strings.Cut(name, ".")
+		return knownTo(serving).child(module).child(setting) == nil || knownTo(rollback).child(module).child(setting) == nil
+	})
+}
