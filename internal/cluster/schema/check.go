@@ -102,7 +102,7 @@ func (c *Catalog) checkReads(t Table) error {
 		}
 		return fmt.Errorf("%w: some records may be only %s, which it cannot read, since it knows only %s; %s", ErrUnreadable, labels(set), labels(t.Forms), advice)
 	}
-	return nil
+	return c.checkRevival(t)
 }
 
 // checkFields checks each form of t that records have, or that it would write.
