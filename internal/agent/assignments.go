@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -14,10 +15,16 @@ import (
 )
 
 const (
-	// checkTimeout bounds one check.
+	// checkTimeout bounds one check, and checkPatience how long the checks are refused before that counts as their failure.
 	checkTimeout       = time.Minute
+	checkPatience      = 30 * time.Second
 	maxAssignmentPause = 200 * time.Millisecond
+	// checkKey is the metadata that marks the work of a check.
+	checkKey = "\x00placewell-check"
 )
+
+// errCheckWrites is no refusal, since no later try would do better.
+var errCheckWrites = errors.New("a check runs before its version's cut, so it may not write shared data or begin a transaction")
 
 // An assignment is work that the manager asks of a process: the sweep of a table, or
 // else the checks of some modules, which begin again if the modules change.
@@ -57,6 +64,7 @@ func (a *Agent) runAssignment(ctx context.Context, d assignment, modules []int, 
 	backoff := sleep.Backoff{First: 10 * time.Millisecond, Longest: maxAssignmentPause}
 	sweeper := a.newSweeper(d.sweep)
 	defer sweeper.end()
+	var failingSince time.Time
 	for a.lease.await(ctx) {
 		var again bool
 		var err error
@@ -67,20 +75,28 @@ func (a *Agent) runAssignment(ctx context.Context, d assignment, modules []int, 
 			again = err != nil
 		}
 		if !again {
-			a.mu.Lock()
-			if state.done = err == nil; err != nil {
-				state.problem = err.Error()
-			}
-			a.mu.Unlock()
-			a.config.Changed()
+			a.noteResult(state, err)
 			return
 		}
 		if err != nil && ctx.Err() == nil {
+			// Something is refused for good, or for longer than a deploy should wait without being told why.
+			if failingSince = cmp.Or(failingSince, time.Now()); d.sweep == "" && time.Since(failingSince) >= checkPatience {
+				a.noteResult(state, err)
+			}
 			slog.Warn("cannot finish yet, and will try again", "version", a.versionState.Load().version, "error", err)
 			sleep.For(ctx, firstPause)
 		}
 		sleep.For(ctx, backoff.Next())
 	}
+}
+
+func (a *Agent) noteResult(state *assignmentState, err error) {
+	a.mu.Lock()
+	if state.done, state.problem = err == nil, ""; err != nil {
+		state.problem = err.Error()
+	}
+	a.mu.Unlock()
+	a.config.Changed()
 }
 
 // runChecks runs the checks of modules. A check that could not reach what it
@@ -95,7 +111,10 @@ func (a *Agent) runChecks(ctx context.Context, modules []int) (again bool, _ err
 		for _, check := range a.config.Program.Modules[module].Checks {
 			bounded, cancel := context.WithTimeout(ctx, checkTimeout)
 			edge := a.graph.Route(control.NoRoute).HandlerEntry(module)
-			end, err := a.admit(bounded, a.versionState.Load(), edge, 0, "it", func(f *frame, replica *host.Replica) error { return check(f, replica.Value) })
+			end, err := a.admit(bounded, a.versionState.Load(), edge, 0, "it", func(f *frame, replica *host.Replica) error {
+				f.scope.metadata = &metadata{values: map[string]string{checkKey: "1"}}
+				return check(f, replica.Value)
+			})
 			late := bounded.Err() != nil
 			cancel()
 			if err = cmp.Or(err, end.err); err != nil {

@@ -133,6 +133,8 @@ func (a *Agent) gate(ctx context.Context, write bool) error {
 	switch e, left := a.writerOf(ctx); {
 	case left:
 		return outcome.Refused("version %d has been replaced, and may not write shared data", e.version)
+	case !e.cut.Load() && Metadata(ctx, checkKey) != "":
+		return errCheckWrites
 	case !e.cut.Load():
 		return outcome.Refused("version %d may not write shared data before its cut", e.version)
 	}
