@@ -9,6 +9,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/timing"
 	"github.com/placewell/placewell/internal/agent/travel"
 	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/buffer"
@@ -79,6 +80,7 @@ func (c *callState) exchange(request []byte, room *buffer.Buffer, keyed bool, ke
 	site, waits := c.site, &c.from.at.Node.Waits
 	site.Edge.CountRemote()
 	target := route.Target{Route: site.Node.Route.Index, Method: int(site.Method), Module: int(site.Module), Keyed: keyed, Key: key}
+	target.ForTask = target.Route == control.NoRoute && c.scope.metadata.all()[attemptKey] != ""
 	c.scope.request.begin()
 	defer c.scope.request.end() // Only once an unknown outcome is noted may the call cease to count.
 	waits.Add(1)

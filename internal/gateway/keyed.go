@@ -13,8 +13,11 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/gateway/ledger"
+	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/transport/relay"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 // unroutedTimeout bounds a keyed request that has no route to give it a timeout.
@@ -52,26 +55,48 @@ func (q *request) serveUnrouted() {
 
 // serveKeyed goes on if the client leaves, so that its retry finds the answer.
 func (q *request) serveKeyed() {
+	began := q.now()
+	q.startLife(began, q.match.entry.Timeout)
+	defer q.endLife()
+	for ; !q.tryKeyed(began); began = q.now() {
+		if err := q.awaitReplica(); err != nil {
+			q.deliver(&q.reply.Answer, err)
+			return
+		}
+	}
+}
+
+// reclaimAfter paces the claims of a request whose module has only a replica that is leaving.
+const reclaimAfter = 100 * time.Millisecond
+
+// awaitReplica returns nil once the route's module can be reached, or else a refusal.
+func (q *request) awaitReplica() error {
+	if !sleep.For(&q.life, reclaimAfter) {
+		return route.ErrAwaited
+	}
+	return q.version.router.Do(&q.life, q.match.entry.target(q.r), func(rpc.Coalescing, bool) error { return nil })
+}
+
+// tryKeyed answers the request, unless it is atomic and its module is moving. The claim has then begun a
+// transaction, whose time would run out, and so is given up again.
+func (q *request) tryKeyed(began time.Time) (answered bool) {
 	book, timeout := q.gateway.ledger, q.match.entry.Timeout
 	id, ok := q.identify()
 	if !ok {
 		q.tell(errManyCallers)
-		return
+		return true
 	}
-	began := q.now()
-	q.startLife(began, timeout)
-	defer q.endLife()
 	found, err := id.locate(&q.life, timeout)
 	claiming := time.Since(began)
 	if err != nil {
 		book.Release(found.reservation)
 		q.queued, q.measured = claiming, true
 		q.fail(errNoLedger, err)
-		return
+		return true
 	}
 	if found.verdict.Standing != ledger.Claimed {
 		q.replay(found)
-		return
+		return true
 	}
 	if q.overlap.forwarded {
 		// The process has counted its wait for the claim among the request's queues.
@@ -86,6 +111,9 @@ func (q *request) serveKeyed() {
 	if errors.Is(err, outcome.ErrRefused) {
 		book.Release(found.attempt)
 		book.Release(found.reservation)
+		if errors.Is(err, route.ErrAwaited) {
+			return false
+		}
 	} else if err != nil || !q.awaitPosted(began) {
 		if cmp.Or(q.status, q.reply.Status) == http.StatusNotModified {
 			id.withValidators = true
@@ -101,6 +129,7 @@ func (q *request) serveKeyed() {
 	q.inLedger = claiming + time.Since(began)
 	q.queued += q.inLedger // the store is a queue like any other
 	q.deliver(&q.reply.Answer, err)
+	return true
 }
 
 // toStore returns what a retry should get, or nil if it cannot be given anything.

@@ -180,7 +180,7 @@ func (q *request) forward(began time.Time) error {
 		q.replyRoom = make([]byte, 0, usualReply)
 	}
 	target := e.target(q.r)
-	target.Awaited = &q.awaited
+	target.Awaited, target.Hurried = &q.awaited, e.Atomic && q.attempt != nil
 	patience := context.Context(&q.life)
 	if q.overlap.claim != nil {
 		patience = withoutWaiting

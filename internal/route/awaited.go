@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/cluster/control"
 )
 
@@ -19,6 +20,9 @@ const longestAbsence = 5 * time.Minute
 
 // untilToldToStop covers the time for which a replica runs on after it has left the routes.
 const untilToldToStop = 2 * time.Second
+
+// ErrAwaited refuses a call that is Hurried.
+var ErrAwaited = outcome.Refused("the module's next replica has yet to start")
 
 // An absence is the time for which a module has had no replica on a machine that is staying.
 type absence struct {
@@ -119,7 +123,7 @@ func (d *Directory) lacksModule(peers *control.Peers) bool {
 // awaits reports whether a call without a peer should wait until its deadline. A request meets early
 // peers only on a machine that is behind at the cut. An open function that waited might hold up the very module that it calls.
 func (t *table) awaits(target Target) bool {
-	if target.Route == control.NoRoute || target.Method != control.Handler && slices.Contains(t.peers.Stopping, target.Module) {
+	if target.Route == control.NoRoute && !target.ForTask || target.Method != control.Handler && slices.Contains(t.peers.Stopping, target.Module) {
 		return false
 	}
 	return t.expects(target.Module)

@@ -60,6 +60,10 @@ type Target struct {
 	Key                   string
 	// Awaited, if set, is increased by the time for which the call waits for an awaited module. That is not a queue.
 	Awaited *time.Duration
+	// ForTask says that the call has no route because it is part of an attempt at a task.
+	ForTask bool
+	// Hurried makes the call end with ErrAwaited, where it would wait for an awaited module.
+	Hurried bool
 }
 
 // Router sends calls to the processes of one version.
@@ -223,6 +227,9 @@ func (r *Router) Do(ctx context.Context, target Target, send func(conn rpc.Coale
 	for t := r.table.Load(); ; {
 		news, before, began := r.news.Next(), t, time.Now()
 		t = r.table.Load()
+		if target.Hurried && t.awaits(target) {
+			return ErrAwaited
+		}
 		// A replica that has just been listed has yet to be dialled, so the wait begins again.
 		if t.awaits(target) || t.gained(before, target.Module) {
 			giveUp = began.Add(peerWaitTimeout)
