@@ -40,7 +40,8 @@ func (t Txn) Commit(ctx context.Context, s Store, d Decision) error {
 		w, step := t.Deciding(&d)
 		err = conflictIfLost(s.Step(ctx, w, step))
 	}
-	if errors.Is(err, outcome.ErrRefused) {
+	// A deciding step that ctx has cut short is not sent again, so it may never arrive.
+	if errors.Is(err, outcome.ErrRefused) || err != nil && ctx.Err() != nil {
 		t.GiveUp(ctx, s, d.Keys)
 	}
 	return err
