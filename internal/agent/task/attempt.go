@@ -58,10 +58,14 @@ func (a *attempt) run(serving context.Context) {
 // decide returns what the task becomes, or nil if it is done.
 func (a *attempt) decide(serving context.Context) (next *queue.Task, refused bool) {
 	restored := a.page.Restored(&a.task)
-	switch {
+	switch held := restored && !a.isResumed(serving, a.page); {
 	case a.lost:
-		return a.failed(errLost), false
-	case restored && !a.isResumed(serving, a.page):
+		next = a.failed(errLost)
+		if held && next.State == queue.Waiting { // During its pause, the operator would not find it among the held.
+			next.State = queue.Held
+		}
+		return next, false
+	case held:
 		return a.moved(queue.Held, 0), false
 	case serving.Err() != nil, time.Now().After(a.startBy):
 		return a.moved(queue.Waiting, 0), false
@@ -101,14 +105,18 @@ func (a *attempt) failed(cause error) (next *queue.Task) {
 
 // record repeats a write that is harmless to repeat. If it gives up, the attempt comes to count as lost.
 func (a *attempt) record(serving context.Context, write func(context.Context) error) {
-	for backoff := (sleep.Backoff{First: pollEvery, Longest: time.Second}); ; {
-		err := write(context.Background())
-		if err == nil {
-			return
-		}
-		if errors.Is(err, kv.ErrFenced) || !sleep.For(serving, backoff.Next()) {
-			a.Log.Error("the end of a task's attempt could not be stored", "task", a.Name, "request_id", a.task.ID, "error", err)
-			return
+	if err := a.persist(serving, func() error { return write(context.Background()) }); err != nil {
+		a.Log.Error("the end of a task's attempt could not be stored", "task", a.Name, "request_id", a.task.ID, "error", err)
+	}
+}
+
+// persist repeats an operation on claimed tasks until it succeeds. In a drain it goes on until their attempts count as lost.
+func (a *attempt) persist(serving context.Context, operation func() error) error {
+	lostAt := a.startBy.Add(a.Timeout + reportWithin)
+	for backoff := (sleep.Backoff{First: pollEvery, Longest: time.Second}); ; time.Sleep(backoff.Next()) {
+		err := operation()
+		if err == nil || errors.Is(err, kv.ErrFenced) || serving.Err() != nil && time.Now().After(lostAt) {
+			return err
 		}
 	}
 }

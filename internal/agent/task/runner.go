@@ -60,7 +60,7 @@ type Runner struct {
 
 	// places has a value for each attempt that runs or is being claimed.
 	places chan struct{}
-	// polling has the probes that are being polled.
+	// polling has the probes and states that are being polled.
 	polling sync.Map
 	work    sync.WaitGroup
 	resumed atomic.Bool
@@ -76,11 +76,10 @@ func (r *Runner) Run(ctx context.Context) {
 	for turn := rand.IntN(kv.Slots); ctx.Err() == nil; turn++ {
 		woken, probes := r.Driver.wakes(), r.Store.Map().Probes()
 		probe := probes[turn%len(probes)]
-		if _, busy := r.polling.LoadOrStore(probe, true); !busy {
-			r.work.Go(func() {
-				defer r.polling.Delete(probe)
-				r.poll(ctx, probe)
-			})
+		r.poll(ctx, probe, queue.Waiting)
+		if turn/len(probes)%rarePolls == 0 {
+			r.poll(ctx, probe, queue.Running)
+			r.poll(ctx, probe, queue.Held)
 		}
 		sleep.AtMost(ctx, r.pause(len(probes)), woken)
 	}
@@ -92,12 +91,15 @@ func (r *Runner) pause(probes int) time.Duration {
 	return mean/2 + rand.N(mean)
 }
 
-func (r *Runner) poll(ctx context.Context, probe int) {
-	if rand.N(rarePolls) == 0 {
-		r.claimDue(ctx, probe, queue.Running)
-		r.claimDue(ctx, probe, queue.Held)
+// poll starts claimDue, unless that is under way. It lasts as long as its backlog, so each state has its own.
+func (r *Runner) poll(ctx context.Context, probe int, state queue.State) {
+	key := [2]int{probe, int(state)}
+	if _, busy := r.polling.LoadOrStore(key, true); !busy {
+		r.work.Go(func() {
+			defer r.polling.Delete(key)
+			r.claimDue(ctx, probe, state)
+		})
 	}
-	r.claimDue(ctx, probe, queue.Waiting)
 }
 
 // report leaves out refusals, since the managers report a shard that does not serve.
@@ -142,8 +144,11 @@ func (r *Runner) claim(ctx context.Context, due queue.Task, like attempt) (more 
 	claim, err := queue.NewClaim(context.WithoutCancel(ctx), r.Store, r.Version, due, places, lostAt)
 	r.report(err)
 	r.start(func() {
-		tasks, err := claim.Read(context.WithoutCancel(ctx), r.Store)
-		r.report(err)
+		var tasks []queue.Task
+		r.report(like.persist(ctx, func() (err error) {
+			tasks, err = claim.Read(context.WithoutCancel(ctx), r.Store)
+			return err
+		}))
 		r.freePlaces(places - len(tasks))
 		for _, t := range tasks {
 			a := like

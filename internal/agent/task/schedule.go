@@ -67,7 +67,7 @@ func ParseSchedule(expression, zone string) (*Schedule, error) {
 // names its hours keeps each of its times once, and one for every hour goes on at its usual pace.
 func (s *Schedule) Next(t time.Time) time.Time {
 	if s.everyHour {
-		return s.times.Next(t.In(s.zone))
+		return s.nextShown(t)
 	}
 	// Just after the clocks have gone forward, the times that they skipped are still to come.
 	from := slices.MinFunc([]time.Time{s.shown(t), s.shown(t.Add(-longestSkip)).Add(longestSkip)}, time.Time.Compare)
@@ -85,49 +85,103 @@ func (s *Schedule) Next(t time.Time) time.Time {
 	return first
 }
 
+// nextShown returns the first moment after t at which the clocks show one of the schedule's times.
+// The library passes over a day that has no midnight, so it is asked about one offset at a time.
+func (s *Schedule) nextShown(t time.Time) time.Time {
+	for within := t.In(s.zone); ; t = within.Add(-time.Second) {
+		_, offset := within.Zone()
+		_, end := within.ZoneBounds()
+		if !end.IsZero() && !end.After(within) { // Package time ends a leap year's last period a day early.
+			end = end.Add(24 * time.Hour)
+		}
+		next := s.times.Next(t.In(time.FixedZone("", offset)))
+		if next.IsZero() || end.IsZero() || next.Before(end) {
+			return next.In(s.zone)
+		}
+		within = end
+	}
+}
+
 // shown returns what the zone's clocks show at t, as a date in UTC.
 func (s *Schedule) shown(t time.Time) time.Time {
 	_, offset := t.In(s.zone).Zone()
 	return t.UTC().Add(time.Duration(offset) * time.Second)
 }
 
+// A progress is a schedule's record.
+type progress struct {
+	revision uint64
+	// sentUntil is the time up to which its tasks have been sent.
+	sentUntil kv.Instant
+	// generation is the queue.Page.Began under which it was written.
+	generation kv.Instant
+	// doubtUntil is when a runner first saw that generation. The tasks up to then may have been sent before the store went back.
+	// The generation's own date will not do, since it is by a manager's clock, which has no say in when a task is sent.
+	doubtUntil kv.Instant
+}
+
 // upcoming returns the schedule's record, and the first time that it has not sent. That is zero if the schedule is new or has changed.
-func (k *Kind) upcoming(ctx context.Context, store kv.Store) (kv.Record, time.Time, error) {
+func (k *Kind) upcoming(ctx context.Context, store kv.Store) (progress, time.Time, error) {
 	record, err := store.Get(ctx, kv.Key{Space: scheduleSpace, Name: k.Name})
 	in := field.Read(record.Value)
-	if string(in.Bytes()) != k.Schedule.text {
-		return record, time.Time{}, err
+	text := string(in.Bytes())
+	// A record of v0.7.0 lacks the last two numbers, which then read as 0.
+	p := progress{record.Revision, kv.Instant(in.Uint()), kv.Instant(in.Uint()), kv.Instant(in.Uint())}
+	if text != k.Schedule.text {
+		return p, time.Time{}, err
 	}
-	return record, k.Schedule.Next(kv.Instant(in.Uint()).Time()), err
+	return p, k.Schedule.Next(p.sentUntil.Time()), err
 }
 
 func (r *Runner) keepSchedule(ctx context.Context) {
+	var knowsGeneration bool // No version outlasts one.
 	for ctx.Err() == nil {
 		woken := r.Driver.wakes()
-		record, due, err := r.upcoming(ctx, r.Store)
+		p, due, err := r.upcoming(ctx, r.Store)
 		wait := due.Sub(r.Driver.Clock().Now())
-		if err == nil && wait <= 0 {
-			_ = r.advanceSchedule(ctx, record, due) // The next round shows whether this runner or another has done it.
+		if err == nil && (wait <= 0 || !knowsGeneration) {
+			knowsGeneration, wait = r.advanceSchedule(ctx, p, due), 0
 		}
 		sleep.AtMost(ctx, min(max(wait, 0), time.Minute)+r.pause(1), woken)
 	}
 }
 
-// advanceSchedule sends one task, for the last of the times from due on that has come.
-func (r *Runner) advanceSchedule(ctx context.Context, record kv.Record, due time.Time) error {
-	w := kv.Write{Key: kv.Key{Space: scheduleSpace, Name: r.Name}, If: record.Revision, Version: r.Version}
+// advanceSchedule brings the record up to date, and reports whether it was of the store's generation already.
+// It ignores errors, since the next round shows whether this runner or another has done the work.
+func (r *Runner) advanceSchedule(ctx context.Context, p progress, due time.Time) (knewGeneration bool) {
+	w := kv.Write{Key: kv.Key{Space: scheduleSpace, Name: r.Name}, If: p.revision, Version: r.Version}
 	page, err := queue.Look(ctx, r.Store, w.Key.Slot())
-	now, _ := r.Driver.Clock().Bounds(page.Instant)
-	w.Value = field.AppendUints(field.AppendBytes(nil, r.Schedule.text), uint64(now))
-	switch {
-	case err != nil, due.After(now.Time()), !r.admitted(ctx):
-		return err
-	case due.IsZero():
-		_, _, err := r.Store.Swap(ctx, w)
-		return err
+	if err != nil {
+		return false
 	}
-	for next := due; !next.IsZero() && !next.After(now.Time()); next = r.Schedule.Next(next) {
+	now, latest := r.Driver.Clock().Bounds(page.Instant)
+	knewGeneration, hasCome := p.generation == page.Began, !due.After(now.Time())
+	if knewGeneration && !hasCome || !r.admitted(ctx) {
+		return knewGeneration
+	}
+	if !knewGeneration {
+		p.generation, p.doubtUntil = page.Began, latest
+	}
+	if hasCome {
+		p.sentUntil = now
+	}
+	w.Value = field.AppendUints(field.AppendBytes(nil, r.Schedule.text), uint64(p.sentUntil), uint64(p.generation), uint64(p.doubtUntil))
+	if hasCome && !due.IsZero() {
+		_ = r.sendScheduled(ctx, w, p, due)
+	} else {
+		_, _, _ = r.Store.Swap(ctx, w)
+	}
+	return knewGeneration
+}
+
+// sendScheduled writes the record p by w, and with it sends one task, for the last of the times from due on that has come.
+func (r *Runner) sendScheduled(ctx context.Context, w kv.Write, p progress, due time.Time) error {
+	for next := due; !next.IsZero() && !next.After(p.sentUntil.Time()); next = r.Schedule.Next(next) {
 		due = next
+	}
+	sent := kv.InstantOf(due)
+	if sent <= p.doubtUntil && p.generation != 0 {
+		sent = min(sent, p.generation-1)
 	}
 	return table.Transact(ctx, func(ctx context.Context) error {
 		var won bool
@@ -139,6 +193,6 @@ func (r *Runner) advanceSchedule(ctx context.Context, record kv.Record, due time
 			return err
 		}
 		// After a restore, the task may be sent again. It then has its old ID, and counts as restored.
-		return table.Send(ctx, r.Table, due, table.Sending{ID: r.Name + due.UTC().Format("-20060102T1504Z"), Sent: kv.InstantOf(due)})
+		return table.Send(ctx, r.Table, due, table.Sending{ID: r.Name + due.UTC().Format("-20060102T1504Z"), Sent: sent})
 	})
 }

@@ -91,8 +91,11 @@ func ClaimQueue(ctx context.Context, s Store, by Writer, space string, slot int,
 }
 
 // Rename replaces the record from by another in its slot. It reports whether from had a record, and otherwise does nothing.
-func Rename(ctx context.Context, s Store, by Writer, from, to Key, value []byte) (bool, error) {
-	_, found, err := won(s.Step(ctx, by.write(from), Step{Kind: StepRename, Writes: []Write{{Key: to, Value: value}}}))
+// Unless revision is 0, the record must have that one.
+func Rename(ctx context.Context, s Store, by Writer, from Key, revision uint64, to Key, value []byte) (bool, error) {
+	w := by.write(from)
+	w.If = revision
+	_, found, err := won(s.Step(ctx, w, Step{Kind: StepRename, Writes: []Write{{Key: to, Value: value}}}))
 	return found, err
 }
 

@@ -5,10 +5,7 @@ import (
 	"context"
 	"slices"
 	"strconv"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/placewell/placewell/internal/store/kv"
 )
@@ -90,64 +87,4 @@ func Survey(ctx context.Context, store kv.Store, kind string, today time.Time) (
 		count(&b.Held, Held, until(Held, never)),
 	)
 	return b, err
-}
-
-// A Selection is the tasks of a kind and state that have one of some IDs, or all of them if there are no IDs.
-type Selection struct {
-	Kind  string
-	State State
-	IDs   []string
-}
-
-// Each visits the selected tasks, slot by slot, until visit returns false.
-func (s Selection) Each(ctx context.Context, store kv.Store, visit func(Task) bool) error {
-	all := until(s.State, never)
-	all.Values = true
-	return each(ctx, store, s.Kind, s.State, all, func(t Task) bool {
-		return len(s.IDs) > 0 && !slices.Contains(s.IDs, t.ID) || visit(t)
-	})
-}
-
-// Drop deletes the selected tasks, and returns how many it found.
-func (s Selection) Drop(ctx context.Context, store kv.Store) (int, error) {
-	return s.apply(ctx, store, func(t Task) (bool, error) {
-		_, found, err := store.Swap(ctx, kv.Write{Key: t.Key(), If: t.Revision, Delete: true})
-		return found, err
-	})
-}
-
-// Retry makes the selected tasks due, as if the given version had just sent them with their old IDs. It returns how many it found.
-func (s Selection) Retry(ctx context.Context, store kv.Store, version uint64) (int, error) {
-	shard, err := Look(ctx, store, 0)
-	if err != nil {
-		return 0, err
-	}
-	now := max(shard.Instant, shard.began) + 1
-	return s.apply(ctx, store, func(t Task) (bool, error) {
-		if t.Sent == now {
-			return false, nil // This call has retried it, and it has failed again already.
-		}
-		again := t
-		again.State, again.Time, again.Sent = Waiting, now, now
-		again.Version, again.Attempts = version, 0
-		return Change(ctx, store, version, &t, &again)
-	})
-}
-
-func (s Selection) apply(ctx context.Context, store kv.Store, change func(Task) (found bool, _ error)) (int, error) {
-	var changed atomic.Int64
-	writes, unfailed := errgroup.WithContext(ctx)
-	writes.SetLimit(kv.MaxQueueRange)
-	err := s.Each(ctx, store, func(t Task) bool {
-		writes.Go(func() error {
-			found, err := change(t)
-			if found {
-				changed.Add(1)
-			}
-			return err
-		})
-		return unfailed.Err() == nil
-	})
-	err = cmp.Or(writes.Wait(), err, ctx.Err())
-	return int(changed.Load()), err
 }

@@ -19,24 +19,25 @@ type Page struct {
 	// Instant is by a clock that most of the shard's servers have reached.
 	Instant    kv.Instant
 	generation uint64
-	began      kv.Instant
+	// Began is the date of the store's generation, and 0 for the first.
+	Began kv.Instant
 }
 
 // Restored reports whether t is older than the store's generation. The write that ended it may then have been lost.
-func (p *Page) Restored(t *Task) bool { return t.Version < p.generation || t.Sent < p.began }
+func (p *Page) Restored(t *Task) bool { return t.Version < p.generation || t.Sent < p.Began }
 
 // Resumed reports whether the operator has let the restored tasks run.
 func (p *Page) Resumed(ctx context.Context, store kv.Store) (bool, error) {
 	record, err := store.Get(ctx, resumedKey)
 	in := field.Read(record.Value)
-	return record.Revision != 0 && kv.Instant(in.Uint()) == p.began, err
+	return record.Revision != 0 && kv.Instant(in.Uint()) == p.Began, err
 }
 
 // Resume lets the restored tasks run, until the store next goes back.
 func Resume(ctx context.Context, store kv.Store) error {
 	page, err := Look(ctx, store, 0)
 	if err == nil {
-		_, _, err = store.Swap(ctx, kv.Write{Key: resumedKey, Always: true, Value: field.AppendUints(nil, uint64(page.began))})
+		_, _, err = store.Swap(ctx, kv.Write{Key: resumedKey, Always: true, Value: field.AppendUints(nil, uint64(page.Began))})
 	}
 	return err
 }
@@ -119,8 +120,9 @@ func (c Claim) Read(ctx context.Context, store kv.Store) (tasks []Task, _ error)
 }
 
 // Change replaces a task's record, and reports whether it was still there. Version is the writer's.
+// A sweep may have rewritten the argument meanwhile, so that of to must be in the schema that the version writes now.
 func Change(ctx context.Context, store kv.Store, version uint64, from, to *Task) (bool, error) {
-	return kv.Rename(ctx, store, kv.Writer{Version: version}, from.Key(), to.Key(), to.Value)
+	return kv.Rename(ctx, store, kv.Writer{Version: version}, from.Key(), 0, to.Key(), to.Value)
 }
 
 // Delete deletes a task's record, if it is still there. Version is the writer's: a restore may have undone the work of one below the floor.

@@ -79,7 +79,7 @@ func (b *Batch) rename(r *kv.Request) kv.Answer {
 	switch old := b.stored(recordKey(r.Key)); {
 	case old.intent != nil:
 		return kv.Answer{Status: kv.Blocked}
-	case old.revision == 0:
+	case old.revision == 0, r.If != 0 && r.If != old.revision:
 		return kv.Answer{Status: kv.Lost}
 	}
 	b.moveRecord(r.Key, r.Step.Writes[0].Key, r.Step.Writes[0].Value)
