@@ -45,7 +45,9 @@ func (x *exchange) attempt() attempt {
 			}
 		},
 	}))
-	if request.GetBody != nil {
+	if x.unsent != nil {
+		request.Body, x.unsent = x.unsent, nil
+	} else if request.GetBody != nil {
 		var err error
 		if request.Body, err = request.GetBody(); err != nil {
 			return attempt{cause: err}

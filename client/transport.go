@@ -10,7 +10,6 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -126,10 +125,13 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if x.outwaits && x.key != "" {
 		x.renewable = time.Now().Add(latestRetry)
 	}
-	if err := makeRepeatable(x.request, request.Trailer); err != nil {
+	if err := x.makeRepeatable(request.Trailer); err != nil {
 		return nil, x.failure(err)
 	}
 	response, err := x.run()
+	if x.unsent != nil {
+		x.unsent.Close()
+	}
 	if err == nil && x.key != "" && outcomeOf(response) == "done" && response.StatusCode != http.StatusSwitchingProtocols {
 		response.Body = &resumingBody{exchange: x, first: response, body: response.Body, sum: sha256.New()}
 	}
@@ -176,67 +178,13 @@ func harmless(method string) bool {
 	return false
 }
 
-// makeRepeatable closes the request's body, and sees that GetBody can replace it.
-// The trailer is the caller's own, which may be filled in as the body is read.
-func makeRepeatable(r *http.Request, trailer http.Header) error {
-	if r.Body == nil || r.Body == http.NoBody {
-		r.GetBody = nil
-		return nil
-	}
-	defer r.Body.Close()
-	if r.GetBody != nil && len(trailer) == 0 {
-		return ownBody(r)
-	}
-	body, err := readBody(r.Body)
-	if err != nil {
-		return err
-	}
-	if len(body) > maxBody {
-		return fmt.Errorf("the request's body is over %d bytes, so it cannot be sent again", maxBody)
-	}
-	if r.Trailer = trailer.Clone(); len(trailer) == 0 { // HTTP/1 sends no trailer after a body of declared length.
-		r.ContentLength = int64(len(body))
-	}
-	r.GetBody = replaying(body)
-	return nil
-}
-
-// ownBody replaces the caller's GetBody with a copy, if the request's answer could be resumed.
-// That happens after RoundTrip has returned, when the caller may have released or reused the body.
-func ownBody(r *http.Request) error {
-	if r.Header.Get(KeyHeader) == "" || r.ContentLength > maxBody {
-		return nil
-	}
-	source, err := r.GetBody()
-	if err != nil {
-		return err
-	}
-	defer source.Close()
-	body, err := readBody(source)
-	if err == nil && len(body) <= maxBody {
-		r.GetBody = replaying(body)
-	}
-	return err
-}
-
-// readBody reads at most one byte more than maxBody.
-func readBody(source io.Reader) ([]byte, error) {
-	body, err := io.ReadAll(io.LimitReader(source, maxBody+1))
-	if err != nil {
-		return nil, fmt.Errorf("reading the request's body: %w", err)
-	}
-	return body, nil
-}
-
-func replaying(body []byte) func() (io.ReadCloser, error) {
-	return func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
-}
-
 // exchange is one request, over all its attempts.
 type exchange struct {
 	base    http.RoundTripper
 	request *http.Request
 	key     string
+	// unsent is the caller's own body until the first attempt takes it, if that is too large to keep.
+	unsent io.ReadCloser
 	// chainKey is set if the request follows the redirect of one with a key, which has run.
 	chainKey string
 	// elsewhere is set after a redirect to another host, until that has shown itself
