@@ -2,13 +2,14 @@ package embedded
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"math/rand/v2"
 	"os"
-	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -56,24 +57,30 @@ func (c Logged) Rows(yield func(key, value []byte) bool) {
 // An Offline is a copy of a shard's files that no group uses, as a restore prepares it. It
 // is an engine.Txn that can commit any number of times. Nothing in it is durable.
 type Offline struct {
-	db      *statedb.DB
-	stamp   []byte
-	clock   uint64
-	failure atomic.Pointer[error] // of a flush or a compaction
+	db    *statedb.DB
+	stamp []byte
+	clock uint64
+	// sound ends when a flush or a compaction fails. Pebble would try that again without end, while commits wait.
+	sound context.Context
 }
 
 // OpenOffline opens a copy in dir. Fill may put files in the directory that it is given, or leave the copy empty.
-func OpenOffline(dir string, fill func(files string) error) (o *Offline, err error) {
+func OpenOffline(dir string, fill func(files string) error) (*Offline, error) {
+	return openOffline(vfs.Default, dir, fill)
+}
+
+func openOffline(disk vfs.FS, dir string, fill func(files string) error) (o *Offline, err error) {
 	if err := os.MkdirAll(statedb.FilesIn(dir), 0o700); err != nil {
 		return nil, err
 	}
 	if err := fill(statedb.FilesIn(dir)); err != nil {
 		return nil, err
 	}
-	o = &Offline{clock: rand.Uint64()}
-	fail := func(err error) { o.failure.Store(&err) }
+	sound, fail := context.WithCancelCause(context.Background())
+	o = &Offline{clock: rand.Uint64(), sound: sound}
+	disk = vfs.OnDiskFull(disk, func() { fail(fmt.Errorf("%s: %w", dir, syscall.ENOSPC)) })
 	o.db, _, err = statedb.Open(statedb.Options{
-		FS: vfs.Default, Dir: dir, CacheBytes: generationBytes, MemtableBytes: generationBytes, Logger: slog.Default(), Failed: fail, Damaged: fail,
+		FS: disk, Dir: dir, CacheBytes: generationBytes, MemtableBytes: generationBytes, Logger: slog.New(slog.DiscardHandler), Failed: fail, Damaged: fail,
 	})
 	if err != nil {
 		return nil, err
@@ -108,9 +115,20 @@ func (o *Offline) Replay(commands [][]byte, beyond func(Logged) bool) (met bool,
 }
 
 func (o *Offline) store(effects *generation) error {
-	if failure := o.failure.Load(); failure != nil {
-		return *failure
+	if err := context.Cause(o.sound); err != nil {
+		return err
 	}
+	stored := make(chan error, 1)
+	go func() { stored <- o.write(effects) }()
+	select {
+	case err := <-stored:
+		return err
+	case <-o.sound.Done():
+		return context.Cause(o.sound)
+	}
+}
+
+func (o *Offline) write(effects *generation) error {
 	batch := o.db.NewBatchWithSize(effects.batchSize())
 	defer batch.Close()
 	if err := effects.write(batch, func() {}); err != nil {
@@ -171,4 +189,9 @@ func (o *Offline) Send(w io.Writer) error {
 }
 
 // Close leaves the files for the caller to delete.
-func (o *Offline) Close() error { return o.db.Close() }
+func (o *Offline) Close() (err error) {
+	if o.sound.Err() == nil { // Otherwise a commit may be waiting for room, and closing would wait for that.
+		err = o.db.Close()
+	}
+	return err
+}
