@@ -182,3 +182,12 @@ func TestARecordIsOverdueOnceItHasOutlivedItsExpiryByATenth(t *testing.T) {
 		})
 	}
 }
+
+func TestRecordsFromAFileExpireWithoutALaterWrite(t *testing.T) {
+	t.Parallel()
+	d := newDated(t)
+	d.rows[recordKey(kv.Key{Space: "s", Name: "k"})] = (&stored{revision: 1, parts: parts{date: uint64(d.wall().Time().Unix())}}).encode()
+	if days := d.daysKept("k"); days != 5 {
+		t.Errorf("it was kept for %d days", days)
+	}
+}

@@ -23,7 +23,7 @@ func (v *View) Expiring(chore *kv.Chore) (kv.Page, kv.Answer) {
 		key, err := splitKey(row.Key)
 		v.check(row.Key, err)
 		v.check(row.Key, s.parse(row.Value))
-		if v.needsExpiry(s, chore) {
+		if v.needsExpiry(s, chore) || v.head.calendar.date == 0 {
 			page.Entries = append(page.Entries, kv.Entry{Name: key.Name})
 		}
 		if i == len(rows)-1 {
@@ -53,6 +53,9 @@ func (b *Batch) Tend(chore *kv.Chore, entries []kv.Entry) (left []kv.Entry, _ kv
 		return nil, kv.Answer{Status: kv.Fenced}
 	case b.full && chore.KeepFor == 0:
 		return nil, kv.Answer{Status: kv.Full}
+	}
+	if chore.KeepFor > 0 {
+		b.today() // Records from a backup's file bring their dates along, so no write may have started the calendar.
 	}
 	keys := make([]string, len(entries))
 	for i, e := range entries {
