@@ -55,6 +55,7 @@ type Holdings struct {
 
 // A snapshot is the client's end of OpSnapshot.
 type snapshot struct {
+	shard  int
 	stream *rpc.Stream
 	in     *cbor.Decoder
 	Holdings
@@ -127,7 +128,7 @@ func (all snapshots) open(ctx context.Context, links []*link, pause time.Duratio
 					stream.Close()
 					return err
 				}
-				all[i] = snapshot{stream: stream, in: cbor.NewDecoder(stream)}
+				all[i] = snapshot{shard: l.shard, stream: stream, in: cbor.NewDecoder(stream)}
 				return nil
 			})
 		})
@@ -177,6 +178,14 @@ func (all snapshots) sources() ([]int, error) {
 	}
 	for shard, s := range all {
 		assign(shard, s.Owned...)
+	}
+	// A giver that has gone back in time owns slots again that it had granted. Its records of them are stale.
+	for shard, s := range all {
+		for _, due := range s.Map.Spans(s.shard) {
+			for _, owned := range s.Owned {
+				assign(shard, Span{max(due.From, owned.From), min(due.To, owned.To)})
+			}
+		}
 	}
 	if slot := slices.Index(sources, -1); slot >= 0 {
 		return nil, fmt.Errorf("no shard holds the keys of slot %d, so a backup would not be whole", slot)
