@@ -213,7 +213,7 @@ func TestAHealedShardIsRestoredWithItsFirstFlags(t *testing.T) {
 	c.awaitState(admin.ServerSpare, first[0])
 
 	c.wipe(spare, first[1], first[2])
-	c.ok("restore", "store", "store.backup")
+	c.ok("restore", "store", "store.backup", "--accept-data-loss")
 	expect(t, url, "1")
 }
 

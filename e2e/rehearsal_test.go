@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -9,6 +10,9 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/enrol"
 	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/pki"
+	"github.com/placewell/placewell/internal/transport/rpc"
 	"github.com/placewell/placewell/internal/trial/local"
 )
 
@@ -45,7 +49,16 @@ func TestARehearsalGetsNoServerOfTheRealCluster(t *testing.T) {
 			t.Errorf("the rehearsal lists the real server %s as %s", s.Address, s.State)
 		}
 	}
-	contains(t, rehearsal.fails("shard", "add", addresses(c.Shards[0]...)), "another cluster")
+
+	// The command would wait half a minute for the servers to change their minds.
+	credential := must.Have(must.Have(enrol.Load(rehearsal.credential, pki.Admin))(t).Credential())(t)
+	command := &admin.Client{Dialer: &rpc.Dialer{Credential: credential}, Managers: []string{own.Address}}
+	defer command.Close()
+	contains(t, fmt.Sprint(command.AddShard(t.Context(), strings.Split(addresses(c.Shards[0]...), ","))), "another cluster")
+	shards := kv.NewClient(command.Dialer, 1)
+	defer shards.Close()
+	_, err := shards.Describe(t.Context(), store.Address)
+	contains(t, fmt.Sprint(err), "another cluster")
 }
 
 func TestARehearsalAtASparesAddressGetsNoRealNode(t *testing.T) {

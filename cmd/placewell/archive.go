@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,8 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/placewell/placewell/internal/base/sleep"
-	"github.com/placewell/placewell/internal/gateway/ledger"
-	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/store/archive"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/restore"
@@ -184,53 +181,4 @@ func (f *pastFlags) withPast(ctx context.Context, location string, use func(*res
 		return err
 	}
 	return errors.Join(use(past, opened, catalog), past.Close())
-}
-
-// archiveRestorer adds to `restore store` the flags for a continuous backup, and returns what restores one.
-func archiveRestorer(cmd *cobra.Command) func(context.Context, operator, *kv.Client) error {
-	flags := addPastFlags(cmd)
-	replace := cmd.Flags().Bool("replace", false, "stop and replace shards that have been written to; their servers set the old state aside")
-	acceptLoss := cmd.Flags().Bool("accept-data-loss", false, "restore although the last writes and idempotency keys were never backed up")
-	return func(ctx context.Context, o operator, store *kv.Client) error {
-		opened, _, err := openArchive(o.args[0])
-		if err != nil {
-			return err
-		}
-		order := restore.Store{
-			From: opened, At: flags.at, Scratch: flags.scratch, Replace: *replace, AcceptLoss: *acceptLoss, KeySpace: ledger.Space,
-			Client: store, Dialer: o.Dialer, Announce: o.AnnounceRestore, BeginGeneration: o.BeginRestored,
-			Say: func(step string) { fmt.Fprintln(o.out, step) },
-		}
-		return order.Run(ctx)
-	}
-}
-
-func restoreTableCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "table TABLE TARGET --as NAME", Short: "Bring a table back from a continuous backup, beside the live one", Args: endingInTarget(2)}
-	cmd.Long = cmd.Short + ".\n\n" + targetHelp
-	flags := addPastFlags(cmd)
-	as := cmd.Flags().String("as", "", "the `name` of the new table")
-	_ = cmd.MarkFlagRequired("as") // It exists.
-	return operate(cmd, func(ctx context.Context, o operator) error {
-		_, err := o.table(ctx, o.args[0])
-		into, asErr := o.table(ctx, *as)
-		if err = cmp.Or(err, asErr); err != nil {
-			return err
-		}
-		if *as == o.args[0] || into.Number != nil {
-			return fmt.Errorf("the program uses the table %s; give --as a name of its own", *as)
-		}
-		store, err := o.store(ctx)
-		if err != nil {
-			return err
-		}
-		return flags.withPast(ctx, o.args[1], func(past *restore.Past, _ *archive.Archive, _ archive.Catalog) error {
-			records, err := past.CopyTable(ctx, o.args[0], store, *as, o.PermitCopy)
-			if records == 0 {
-				return cmp.Or(err, fmt.Errorf("table %s had no records as of %v", o.args[0], past.At))
-			}
-			err = errors.Join(err, o.NoteTable(ctx, admin.CopiedTable{Name: *as, From: o.args[0], Seal: past.Seal()}))
-			return o.report(err, fmt.Sprintf("%s has the %d records of %s as of %v", *as, records, o.args[0], past.At))
-		})
-	})
 }

@@ -46,7 +46,8 @@ func backupCommand() *cobra.Command {
 			return err
 		}
 		var records int
-		err = writeBackup(ctx, o.args[0], store.Backup, func(backup io.Reader) (_ bool, err error) {
+		write := func(ctx context.Context, w io.Writer) error { return o.BackUpStore(ctx, store, w) }
+		err = writeBackup(ctx, o.args[0], write, func(backup io.Reader) (_ bool, err error) {
 			records, err = kv.CountRecords(backup)
 			return records > 0, err
 		})
@@ -124,37 +125,6 @@ func restoreCommand() *cobra.Command {
 		return o.reportStore(ctx, "the managers are restored")
 	}), restoreStoreCommand(), restoreTableCommand())
 	return restore
-}
-
-func restoreStoreCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "store FILE|TARGET", Short: "Put the store back to a backup's file, or to any instant of a continuous backup", Args: endingInTarget(1)}
-	cmd.Long = cmd.Short + ".\nA FILE needs shards that are empty, or that nothing has written to.\n\n" + targetHelp
-	load := archiveRestorer(cmd)
-	return operate(cmd, func(ctx context.Context, o operator) error {
-		if !isArchive(o.args[0]) {
-			file, err := os.Open(o.args[0])
-			if err != nil {
-				return err
-			}
-			defer file.Close()
-			if slices.ContainsFunc([]string{"at", "replace"}, cmd.Flags().Changed) {
-				return errors.New("--at and --replace need a continuous backup, and this is a file of `placewell backup store`")
-			}
-			load = func(ctx context.Context, o operator, store *kv.Client) error { return o.RestoreStore(ctx, store, file) }
-		}
-		// Restored managers may yet learn of more shards from the machines.
-		if err := o.AwaitShards(ctx); err != nil {
-			return err
-		}
-		store, err := o.store(ctx)
-		if err != nil {
-			return err
-		}
-		if err := load(ctx, o, store); err != nil {
-			return err
-		}
-		return o.reportStore(ctx, "the store is restored")
-	})
 }
 
 // reportStore ends a command that has taken the managers or the store back in time,

@@ -181,7 +181,7 @@ func TestLoseAShardAndRestoreTheStore(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		// Until the operator gives them up, the lost records may fail but not read as absent.
 		r.lose(loss, r.stores()...)
-		r.do("restore", "store", r.file("store.backup"))
+		r.do("restore", "store", r.file("store.backup"), "--accept-data-loss")
 	})
 	r.finish()
 }

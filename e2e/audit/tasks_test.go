@@ -69,7 +69,7 @@ func TestTasksThroughRestores(t *testing.T) {
 	k.addShard("store-added-")
 	k.destroy(k.stores()...)
 	k.boot(k.stores()...)
-	k.restore(safe, "restore", "store", k.file("store.backup"))
+	k.restore(safe, "restore", "store", k.file("store.backup"), "--accept-data-loss")
 	k.judge()
 }
 

@@ -82,9 +82,8 @@ func (a *archived) tablesAt(at kv.Instant, spaces ...string) kv.Store {
 func (a *archived) restoreInto(ctx context.Context, c *cluster, order restore.Store) error {
 	order.From, order.Scratch, order.KeySpace = a.archive, c.dir, ledger.Space
 	order.Client, order.Dialer = c.client(pki.Admin), c.dialer(pki.Admin, clientHost)
-	order.Announce = func(context.Context) error { return nil }
-	if order.BeginGeneration == nil {
-		order.BeginGeneration = func(ctx context.Context, _ []byte) error { return c.beginGeneration(ctx) }
+	if order.Managers == nil {
+		order.Managers = restore.Unmanaged{Client: order.Client, BeginGeneration: c.beginGeneration}
 	}
 	if order.Say == nil {
 		order.Say = func(string) {}

@@ -209,12 +209,12 @@ func TestAnInterruptedRestoreFromAContinuousBackupIsRepeated(t *testing.T) {
 	c.network.block(nil)
 
 	// In the next, a leader restarts before the shards are opened.
-	order.BeginGeneration = func(ctx context.Context, _ []byte) error {
+	order.Managers = restore.Unmanaged{Client: c.client(pki.Admin), BeginGeneration: func(ctx context.Context) error {
 		leader := c.serving(servers)
 		leader.stop()
 		leader.start()
 		return c.beginGeneration(ctx)
-	}
+	}}
 	must.Pass(t, a.restoreInto(t.Context(), c, order))
 	wantValues(t, r.client, "1", roundKeys()...)
 }

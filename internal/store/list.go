@@ -58,6 +58,9 @@ func (s *server) list(ctx context.Context, _ uint16, request, reply []byte) ([]b
 	var locked []kv.Key
 	err := s.scanInTurn(ctx, listing.Epoch, func(v *shard.View) {
 		answer = v.List(listing)
+		if answer.Status == kv.OK {
+			answer.Revision = kv.ListedIn(v.Settings().Generation)
+		}
 		locked = v.Locked
 	})
 	if err != nil {

@@ -100,6 +100,8 @@ type History struct {
 	// Indexes has the epochs that the next version may go on with. Reindex is set until they have been filled, and other entries deleted.
 	Indexes map[string]Epoch `cbor:",omitempty"`
 	Reindex bool             `cbor:",omitempty"`
+	// Expected has the sets of forms that a copy which has not ended may yet write, whatever a survey finds.
+	Expected [][]Form `cbor:",omitempty"`
 }
 
 // erasing reports whether a field has been erased, and some record may still hold it.

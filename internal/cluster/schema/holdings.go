@@ -65,18 +65,23 @@ func (c *Catalog) Found(found Holdings, before *Catalog) {
 		if same {
 			delete(c.Held, table)
 		}
-		for _, set := range sets {
-			// A survey reads only IDs, so its forms must not speak for their packages.
-			set = slices.Clone(set)
-			for i := range set {
-				set[i].Opaque = ""
-			}
-			current := slices.DeleteFunc(slices.Clone(set), func(f Form) bool { return f.Stale })
-			c.hold(table, current)
-			c.store(table, set[len(current):])
+		for _, set := range slices.Concat(sets, c.Histories[table].Expected) {
+			c.holdFound(table, set)
 		}
 	}
 	c.noteWrites()
+}
+
+// holdFound records that some record has a set of forms.
+func (c *Catalog) holdFound(table string, set []Form) {
+	// A survey reads only IDs, so its forms must not speak for their packages.
+	set = slices.Clone(set)
+	for i := range set {
+		set[i].Opaque = ""
+	}
+	current := slices.DeleteFunc(slices.Clone(set), func(f Form) bool { return f.Stale })
+	c.hold(table, current)
+	c.store(table, set[len(current):])
 }
 
 // ReadsAllOf reports whether a build that declares tables can read every record of

@@ -3,6 +3,7 @@ package schema
 import (
 	"cmp"
 	"maps"
+	"reflect"
 	"slices"
 )
 
@@ -24,6 +25,21 @@ func (c *Catalog) Copied(table string, source History) {
 	joined := h.joined(source)
 	joined.KeepFor, joined.Indexes, joined.Reindex = 0, h.Indexes, h.Reindex
 	put(&c.Histories, table, joined)
+}
+
+// Expect records that a copy may give a table records with the given sets of forms. With none, it records that the copy has ended.
+func (c *Catalog) Expect(table string, sets [][]Form) {
+	h := c.Histories[table]
+	if len(sets) == 0 {
+		h.Expected = nil
+	}
+	for _, set := range sets {
+		if !slices.ContainsFunc(h.Expected, func(other []Form) bool { return reflect.DeepEqual(set, other) }) {
+			h.Expected = append(slices.Clip(h.Expected), set)
+		}
+		c.holdFound(table, set)
+	}
+	put(&c.Histories, table, h)
 }
 
 // Declares reports whether a version that has been admitted, and is not forgotten, declares a table.
@@ -53,6 +69,7 @@ func (h History) joined(theirs History) History {
 	slices.SortStableFunc(joined.Erasures, func(a, b Erasure) int { return cmp.Compare(a.Stamp, b.Stamp) })
 	joined.Resweep = len(joined.Erasures) > 0
 	joined.Reindex = h.hasEntries() || theirs.hasEntries()
+	joined.Expected = h.Expected
 	joined.KeepFor = longer(h.KeepFor, theirs.KeepFor)
 
 	for _, number := range slices.AppendSeq(slices.Collect(maps.Keys(h.Fields)), maps.Keys(theirs.Fields)) {

@@ -13,10 +13,9 @@ const (
 	OpPlanBackup = rpc.Op[kv.BackupPlan, struct{}](130)
 	// OpNoteTable says that records were put into a table from a backup, so that the managers read which schemas it has.
 	OpNoteTable = rpc.Op[CopiedTable, struct{}](131)
-	// OpAnnounceRestore says that a restore is about to stop and empty the shards. That holds until the next generation,
-	// or until the shards have all gone on serving for a while.
+	// OpAnnounceRestore is what a command of v0.7.0 sends in place of OpOrderRestore. It is refused.
 	OpAnnounceRestore = rpc.Op[struct{}, struct{}](132)
-	// OpPermitCopy returns the version as which records may be copied into a table.
+	// OpPermitCopy is what a command of v0.7.0 sends in place of OpBeginCopy.
 	OpPermitCopy = rpc.Op[string, uint64](133)
 )
 
@@ -52,22 +51,7 @@ func (c *Client) PlanBackup(ctx context.Context, plan kv.BackupPlan) error {
 	return send(ctx, c, OpPlanBackup, plan)
 }
 
-// PermitCopy is a restore.Permit.
-func (c *Client) PermitCopy(ctx context.Context, table string) (version uint64, _ error) {
-	return call(ctx, c, OpPermitCopy, table)
-}
-
 // NoteTable has the managers read which schemas a table's records have.
 func (c *Client) NoteTable(ctx context.Context, table CopiedTable) error {
 	return send(ctx, c, OpNoteTable, table)
-}
-
-// AnnounceRestore keeps the managers from taking the shards that a restore stops and empties for lost ones.
-func (c *Client) AnnounceRestore(ctx context.Context) error {
-	return send(ctx, c, OpAnnounceRestore, struct{}{})
-}
-
-// BeginRestored begins the generation of a store that is being restored from a backup with the given seal.
-func (c *Client) BeginRestored(ctx context.Context, seal []byte) error {
-	return c.beginGeneration(ctx, Generation{Restored, seal})
 }

@@ -28,6 +28,8 @@ type Generation struct {
 	Cause Cause
 	// Seal is that of the backup which is being restored, as in kv.Inspection.
 	Seal []byte `cbor:",omitempty"`
+	// Attempt is the restore's, as in kv.RestoreMark.
+	Attempt uint64 `cbor:",omitempty"`
 }
 
 // answerWithin is how long a recovery waits for every shard to answer.
@@ -48,7 +50,8 @@ func (c *Client) RestoreStore(ctx context.Context, store *kv.Client, backup io.R
 	if err != nil {
 		return err
 	}
-	return store.Restore(ctx, backup, func(ctx context.Context) error { return c.BeginRestored(ctx, seal) })
+	attempt := kv.NewAttempt()
+	return store.RestoreAs(ctx, attempt, backup, func(ctx context.Context) error { return c.FinishRestore(ctx, attempt, seal) })
 }
 
 // recoverShard leaves the shard stopped if another does not answer, since that one may need a recovery

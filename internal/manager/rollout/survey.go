@@ -40,12 +40,20 @@ func (s *State) Copying(table string) (*State, error) {
 	case s.Data.Declares(table):
 		return nil, fmt.Errorf("a version that uses the table %s has been deployed, so no more records can be copied into it", table)
 	}
-	return s.Copied(table, schema.History{}), nil
+	return s.edit(0, func(s *State, _ *Rollout) { s.Data.Copied(table, schema.History{}) }), nil
 }
 
-// Copied returns the state in which a table has been given records that had the given history.
+// Expecting returns the state in which a table is being given records that had the given history, and have the given sets of forms.
+func (s *State) Expecting(table string, source schema.History, sets [][]schema.Form) *State {
+	return s.edit(0, func(s *State, _ *Rollout) {
+		s.Data.Copied(table, source)
+		s.Data.Expect(table, sets)
+	})
+}
+
+// Copied returns the state in which a table has been given all the records, which had the given history.
 func (s *State) Copied(table string, source schema.History) *State {
-	return s.edit(0, func(s *State, _ *Rollout) { s.Data.Copied(table, source) })
+	return s.Expecting(table, source, nil)
 }
 
 // Surveyed returns the state that knows what a survey of some tables found. The

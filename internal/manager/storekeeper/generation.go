@@ -47,6 +47,9 @@ func (k *Keeper) beginGeneration(ctx context.Context, topology *kv.Topology, ask
 	if topology.Map == nil {
 		return next, errors.New("the cluster has no store")
 	}
+	if err := k.checkRestore(topology, asked); err != nil {
+		return next, err
+	}
 	if outdated := topology.Outdated(); outdated != "" {
 		return next, errors.New(outdated)
 	}
@@ -66,6 +69,9 @@ func (k *Keeper) beginGeneration(ctx context.Context, topology *kv.Topology, ask
 	if err := k.client.RequireRelease(ctx, topology.Map); err != nil {
 		return next, err
 	}
+	if err := k.endRestore(); err != nil {
+		return next, err
+	}
 	number, err := k.logGeneration(topology.Floor(), asked)
 	if err != nil {
 		return next, err
@@ -73,11 +79,6 @@ func (k *Keeper) beginGeneration(ctx context.Context, topology *kv.Topology, ask
 	next = kv.Generation{Number: number, Began: kv.InstantOf(time.Now()), Map: topology.Map}
 	if err := k.client.Begin(ctx, next, shards, mayResume); err != nil {
 		return next, err
-	}
-	if k.restoring() {
-		if err := k.leader.Commit(restoringKey.Delete()); err != nil {
-			return next, err
-		}
 	}
 	_, err = k.rediscover(ctx)
 	return next, err

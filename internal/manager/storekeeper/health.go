@@ -3,56 +3,11 @@ package storekeeper
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/placewell/placewell/internal/manager/admin"
-	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/manager/rollout"
 	"github.com/placewell/placewell/internal/store/kv"
 )
-
-// restoringKey has the store whose shards a restore has begun to stop and empty. Emptied
-// shards cannot say why they are empty, so the managers keep this until the next generation.
-const restoringKey = records.Key[*uint64]("restoring")
-
-const restoringFault = "a restore from a continuous backup has not ended; if `placewell restore store` has stopped, run it again with --replace"
-
-// AnnounceRestore serves admin.OpAnnounceRestore.
-func (k *Keeper) AnnounceRestore(_ context.Context, none struct{}) (struct{}, error) {
-	shards := k.shards.Load()
-	if shards == nil {
-		return none, nil
-	}
-	k.Editing.Lock()
-	defer k.Editing.Unlock()
-	k.restoreSeen = time.Now()
-	return none, k.leader.Commit(restoringKey.Set(new(shards.Store())))
-}
-
-// abandonedAfter is how long every shard may serve before a restore that has been announced counts as given up.
-const abandonedAfter = 30 * time.Second
-
-// forgetAbandonedRestore keeps a later fault from being blamed on a restore that stopped no shard.
-func (k *Keeper) forgetAbandonedRestore(topology *kv.Topology) error {
-	if !k.restoring() || !allServe(topology) {
-		return nil
-	}
-	k.Editing.Lock()
-	defer k.Editing.Unlock()
-	if time.Since(k.restoreSeen) < abandonedAfter {
-		return nil
-	}
-	return k.leader.Commit(restoringKey.Delete())
-}
-
-// allServe reports false from the first shard that a restore stops until the next generation.
-func allServe(topology *kv.Topology) bool { return topology.Fault() == "" && topology.Silence() == "" }
-
-func (k *Keeper) restoring() bool {
-	store, _ := restoringKey.Get(k.leader.Log()) // It only chooses the advice.
-	shards := k.shards.Load()
-	return store != nil && shards != nil && *store == shards.Store()
-}
 
 // Health describes the store as it was last seen.
 func (k *Keeper) Health() admin.StoreHealth { return k.health(k.latest()) }

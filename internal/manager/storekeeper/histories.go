@@ -44,6 +44,18 @@ func historiesOfBackup(backup seal, ours rollout.Histories) rollout.Histories {
 	return histories
 }
 
+// CompleteSeal serves admin.OpCompleteSeal. The log of restored managers may know less than the seal, and is then left out.
+func (k *Keeper) CompleteSeal(_ context.Context, encoded []byte) ([]byte, error) {
+	state := k.leader.Rollouts()
+	next := sealOf(kv.Inspection{Seal: encoded})
+	next.Histories = state.Data.Histories
+	complete, err := records.Encode(next)
+	if state.Restored || state.Serving.Version == 0 || len(complete) > kv.MaxValue {
+		return encoded, nil
+	}
+	return complete, err
+}
+
 // syncHistories brings the log up to the seals after a restore, and then the seals up to the log.
 func (k *Keeper) syncHistories(ctx context.Context) error {
 	state, topology := k.leader.Rollouts(), k.latest()

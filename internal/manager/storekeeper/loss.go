@@ -53,7 +53,7 @@ func forgetting(shards *kv.Map) []records.Write {
 	if shards == nil {
 		return nil
 	}
-	return []records.Write{MapKey.Delete(), forgottenKey.Set(shards.Epoch)}
+	return []records.Write{MapKey.Delete(), restoreKey.Delete(), forgottenKey.Set(shards.Epoch)}
 }
 
 // Reset has each damaged shard serve again in a new generation, without the records that it has lost.

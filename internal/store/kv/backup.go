@@ -31,6 +31,15 @@ var ErrBadBackup = errors.New("not a whole store backup")
 // Backup writes the records of all the shards as they were at one instant during
 // the call, while the store serves. It fails if a server that it reads from stops.
 func (c *Client) Backup(ctx context.Context, w io.Writer) error {
+	return c.BackupSealed(ctx, w, func(seal []byte) ([]byte, error) { return seal, nil })
+}
+
+// BackupSealed is Backup with the seal that complete makes of the first shard's.
+func (c *Client) BackupSealed(ctx context.Context, w io.Writer, complete func(seal []byte) ([]byte, error)) error {
+	sameGeneration, err := c.KeepToGeneration(ctx)
+	if err != nil {
+		return fmt.Errorf("a backup needs every shard to serve: %w", err)
+	}
 	all, err := c.snapshots(ctx)
 	if err != nil {
 		return err
@@ -40,6 +49,13 @@ func (c *Client) Backup(ctx context.Context, w io.Writer) error {
 	first := c.inspect(ctx, m.ID(m.Present()[0]), m.Shards[m.Present()[0]])
 	if !first.Answered() {
 		return errors.New("the first shard stopped answering, so the backup must be taken again")
+	}
+	if first.Seal, err = complete(first.Seal); err != nil {
+		return err
+	}
+	// The seal of another generation may deny that the snapshots hold fields which they do.
+	if err := sameGeneration(ctx); err != nil {
+		return err
 	}
 	out := bufio.NewWriter(w)
 	_, _ = out.WriteString(backupHeader) // A bufio.Writer keeps its first error.

@@ -18,6 +18,8 @@ type Listing struct {
 	Slot  int
 	// Instant is as in a Request. The Next of a Page has none.
 	Instant Instant
+	// start passes from each page that a Client lists to the next, and is not sent.
+	start scanStart
 }
 
 // ListAfter returns the listing of the records that follow key.
@@ -155,7 +157,7 @@ func ScanFrom(ctx context.Context, s Store, from Listing, visit func(name string
 	return nil
 }
 
-// List implements Store.
+// List implements Store. A scan that goes on from a page's Next fails with ErrOtherGeneration in any but the one in which it began.
 func (c *Client) List(ctx context.Context, from Listing) (page Page, _ error) {
 	if err := (Key{Space: from.From.Space}).Validate(); err != nil {
 		return page, err
@@ -168,6 +170,9 @@ func (c *Client) List(ctx context.Context, from Listing) (page Page, _ error) {
 		return page, outcome.Refused("store: reading a page: %w", err)
 	}
 	page.keepToOwner(from.Slot, c.routes.Load().owner)
+	if page.Next.start, err = c.checkScan(ctx, from, answer.Revision); err != nil {
+		return Page{}, err
+	}
 	return page, nil
 }
 

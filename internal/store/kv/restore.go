@@ -27,7 +27,7 @@ const startsWithin = 30 * time.Second
 var OpRestore = rpc.Op[RestoreStep, bool](37)
 
 // ErrRestoreDisplaced marks a restore whose shard is no longer in the state in which it left it.
-var ErrRestoreDisplaced = errors.New("another restore or a reset has taken the shard over, or it has lost writes; this restore is void")
+var ErrRestoreDisplaced = errors.New("another restore, a reset, a resume or a recovery has taken over, or a shard has lost writes; this restore is void")
 
 // RestoreStage is how far a shard's restore has come.
 type RestoreStage uint8
@@ -50,7 +50,9 @@ type RestoreMark struct {
 }
 
 // HasPartOfFile reports whether the shard may have some of a file's pages and lack others, such as a counter's locks.
-func (m RestoreMark) HasPartOfFile() bool { return m.Backup != [sha256.Size]byte{} && m.Stage < Loaded }
+func (m RestoreMark) HasPartOfFile() bool { return m.ofFile() && m.Stage < Loaded }
+
+func (m RestoreMark) ofFile() bool { return m.Backup != [sha256.Size]byte{} }
 
 // RestoreStep takes a shard from one mark to the next. It is safe to repeat.
 type RestoreStep struct {
@@ -68,6 +70,14 @@ type RestoreStep struct {
 // Once every shard is held, it calls beginGeneration. The records are loaded into that
 // generation, so the backup's answers stay: it is of one instant, and has their writes.
 func (c *Client) Restore(ctx context.Context, backup io.ReadSeeker, beginGeneration func(context.Context) error) error {
+	return c.RestoreAs(ctx, NewAttempt(), backup, beginGeneration)
+}
+
+// NewAttempt returns a name for one run of a restore.
+func NewAttempt() uint64 { return rand.Uint64() | 1 }
+
+// RestoreAs is Restore for a caller that must know the attempt.
+func (c *Client) RestoreAs(ctx context.Context, attempt uint64, backup io.ReadSeeker, beginGeneration func(context.Context) error) error {
 	m := c.Map()
 	if m == nil {
 		return errNoShards
@@ -95,7 +105,7 @@ func (c *Client) Restore(ctx context.Context, backup io.ReadSeeker, beginGenerat
 		if err := cmp.Or(checkUnused(topology), c.RequireRelease(ctx, m)); err != nil {
 			return err
 		}
-		if err := r.begin(ctx, digest); err != nil {
+		if err := r.begin(ctx, RestoreMark{Attempt: attempt, Backup: digest, Stage: Loading}); err != nil {
 			return err
 		}
 		if err := beginGeneration(ctx); err != nil {
@@ -110,10 +120,7 @@ func (c *Client) Restore(ctx context.Context, backup io.ReadSeeker, beginGenerat
 
 // AwaitShards returns the accounts of all the shards of m.
 func AwaitShards(ctx context.Context, m *Map, inspect Inspector) (*Topology, error) {
-	topology := DiscoverTopology(m, inspect)
-	for end := time.Now().Add(startsWithin); topology.Silence() != "" && time.Now().Before(end) && sleep.For(ctx, maxPause); {
-		topology = DiscoverTopology(m, inspect)
-	}
+	topology := awaitAnswers(ctx, m, inspect)
 	if silence := topology.Silence(); silence != "" {
 		return nil, fmt.Errorf("%s; start all its servers, empty if their disks are lost, or give up these addresses with `placewell shard forget`", silence)
 	}
@@ -121,6 +128,15 @@ func AwaitShards(ctx context.Context, m *Map, inspect Inspector) (*Topology, err
 		return nil, fmt.Errorf("%w: the store has a later one; try again", ErrBadMap)
 	}
 	return &topology, nil
+}
+
+// awaitAnswers gives the shards that are silent a while to answer.
+func awaitAnswers(ctx context.Context, m *Map, inspect Inspector) Topology {
+	topology := DiscoverTopology(m, inspect)
+	for end := time.Now().Add(startsWithin); topology.Silence() != "" && time.Now().Before(end) && sleep.For(ctx, maxPause); {
+		topology = DiscoverTopology(m, inspect)
+	}
+	return topology
 }
 
 const startEmpty = "A backup is of one instant, so it replaces every shard: stop the servers of each, and start them empty"
@@ -158,8 +174,7 @@ func (r *restore) hasLoaded(digest [sha256.Size]byte) bool {
 }
 
 // begin holds and erases every shard, none of which serves an earlier attempt.
-func (r *restore) begin(ctx context.Context, digest [sha256.Size]byte) error {
-	first := RestoreMark{Attempt: rand.Uint64() | 1, Backup: digest, Stage: Loading}
+func (r *restore) begin(ctx context.Context, first RestoreMark) error {
 	for i, shard := range r.shards.Present() {
 		if err := r.client.found(ctx, r.shards.Shards[shard]); err != nil {
 			return err

@@ -146,3 +146,18 @@ func (p *Past) keepKeysIn(commands [][]byte, m *kv.Map, space string) error {
 	// The generation that follows is above every shard's floor, so one shard is enough to keep it from falling.
 	return p.copies[m.Present()[0]].change(func(b *shard.Batch) error { return b.Configure(kv.Settings{Floor: floor}) })
 }
+
+// CheckNothingLost fails if a file would take the place of records that the store has lost, or that an interrupted restore
+// has brought back. Nobody can tell what a lost shard wrote last, so even a file that was taken a moment before may lack keys.
+func CheckNothingLost(ctx context.Context, store *kv.Client) error {
+	topology, err := kv.AwaitShards(ctx, store.Map(), store.Inspector(ctx))
+	if err != nil {
+		return err
+	}
+	for i, in := range topology.Shards {
+		if in.HoldsInstant() || slices.Contains(topology.Damaged(), i) {
+			return fmt.Errorf("the file lacks whatever shard %d wrote after it was taken, and %w", i+1, ErrLoss)
+		}
+	}
+	return nil
+}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -39,14 +38,21 @@ type Store struct {
 	// KeySpace has the idempotency keys. Those that were written after At are kept, without their answers.
 	KeySpace string
 
-	Client *kv.Client
-	Dialer *rpc.Dialer
-	// Announce is called before the first shard is stopped, and again before the first is emptied.
-	Announce func(context.Context) error
-	// BeginGeneration is called once every shard is held, with the seal of one of them.
-	BeginGeneration func(ctx context.Context, seal []byte) error
+	Client   *kv.Client
+	Dialer   *rpc.Dialer
+	Managers Managers
 	// Say tells the operator of a step.
 	Say func(string)
+
+	attempt uint64
+}
+
+// Managers log a restore, and decide whether it may go on.
+type Managers interface {
+	// OrderRestore is called before each step that changes the store.
+	OrderRestore(context.Context, kv.RestoreOrder) error
+	// FinishRestore begins a generation. It is called once the attempt holds every shard, with the seal of one of them.
+	FinishRestore(ctx context.Context, attempt uint64, seal []byte) error
 }
 
 // Run restores the store into the shards of the client's map. After an error, it may be run again.
@@ -57,6 +63,10 @@ func (r *Store) Run(ctx context.Context) (err error) {
 	}
 	at := cmp.Or(r.At, catalog.Latest())
 	if _, err := r.check(ctx, catalog, at); err != nil {
+		return err
+	}
+	r.attempt = kv.NewAttempt()
+	if err := r.enter(ctx, kv.Fetching); err != nil {
 		return err
 	}
 	r.Say(fmt.Sprintf("fetching the store as of %v", at))
@@ -73,7 +83,7 @@ func (r *Store) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	mark := kv.RestoreMark{Attempt: rand.Uint64() | 1, Stage: kv.Loading}
+	mark := kv.RestoreMark{Attempt: r.attempt, Stage: kv.Loading}
 	if err := past.rearrange(ctx, topology, mark); err != nil {
 		return err
 	}
@@ -81,11 +91,14 @@ func (r *Store) Run(ctx context.Context) (err error) {
 	if err := past.keepLaterKeys(ctx, catalog, topology.Map, r.KeySpace); err != nil {
 		return err
 	}
-	if err := r.Announce(ctx); err != nil {
+	growing, err := r.awaitGrowth(ctx, topology, catalog)
+	if err = cmp.Or(err, r.checkLoss(catalog, at, growing)); err != nil {
 		return err
 	}
-	if err = r.stop(ctx, topology, catalog, at); err == nil {
-		_ = r.Announce(ctx) // The first may have lapsed, if this process was paused. It only chooses the managers' advice.
+	if err := r.enter(ctx, kv.Stopping); err != nil {
+		return err
+	}
+	if err = r.awaitStop(ctx, topology.Map, catalog, at, growing); err == nil {
 		err = past.keepLaterKeys(ctx, catalog, topology.Map, r.KeySpace)
 	}
 	if err != nil {
@@ -100,10 +113,14 @@ func (r *Store) Run(ctx context.Context) (err error) {
 	if err := past.each(ctx, func(ctx context.Context, i int, c *shardCopy) error { return r.install(ctx, topology.Map, i, c) }); err != nil {
 		return err
 	}
-	if err := r.BeginGeneration(ctx, past.Seal()); err != nil {
+	if err := r.Managers.FinishRestore(ctx, r.attempt, past.Seal()); err != nil {
 		return err
 	}
 	return r.Client.FinishRestore(ctx, topology.Map, mark)
+}
+
+func (r *Store) enter(ctx context.Context, phase kv.RestorePhase) error {
+	return r.Managers.OrderRestore(ctx, kv.RestoreOrder{Attempt: r.attempt, Phase: phase})
 }
 
 func (r *Store) group(servers []string) replica.Operator {
@@ -151,20 +168,51 @@ func (r *Store) check(ctx context.Context, catalog archive.Catalog, at kv.Instan
 	)
 }
 
-// stop stops the shards, and waits until the catalog has the last commits of those that are being backed up.
-func (r *Store) stop(ctx context.Context, topology *kv.Topology, catalog archive.Catalog, at kv.Instant) error {
-	for i, in := range topology.Shards {
-		if in.Answered() && !in.Held {
-			if err := r.Client.Stop(ctx, i); err != nil {
-				return err
-			}
+// awaitGrowth finds the chains that will get their shards' last commits. A shard's word is not enough, since
+// it may be adding to a chain of the same name in another target, of which this one is a copy or a forerunner.
+func (r *Store) awaitGrowth(ctx context.Context, topology *kv.Topology, catalog archive.Catalog) (growing func(*archive.Chain) bool, _ error) {
+	before := map[string]kv.Instant{}
+	for _, c := range catalog {
+		before[c.Name] = c.End().Instant
+	}
+	growing = func(c *archive.Chain) bool { return isShipping(topology, c) && c.End().Instant > before[c.Name] }
+	mayGrow := func(c *archive.Chain) bool {
+		// A target that lacks what the shard had shipped before the catalog was refreshed is not the shard's.
+		wentElsewhere := func(in kv.Inspection) bool { return in.Backup.Chain == c.Name && in.Backup.Instant > c.End().Instant }
+		return isShipping(topology, c) && !growing(c) && !slices.ContainsFunc(topology.Shards, wentElsewhere)
+	}
+	return growing, r.awaitChains(ctx, catalog, mayGrow)
+}
+
+// awaitStop waits until no shard serves, and the catalog has the last commits of the growing chains.
+func (r *Store) awaitStop(ctx context.Context, m *kv.Map, catalog archive.Catalog, at kv.Instant, growing func(*archive.Chain) bool) error {
+	for {
+		topology, err := kv.AwaitShards(ctx, m, r.inspector(ctx))
+		if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(topology.Shards, kv.Inspection.Serves) {
+			break
+		}
+		// The managers pass over a shard that is electing its leader.
+		sleep.For(ctx, pollEvery)
+		if err := cmp.Or(ctx.Err(), r.enter(ctx, kv.Stopping)); err != nil {
+			return err
 		}
 	}
-	awaited := func(c *archive.Chain) bool { return isShipping(topology, c) && c.End().State == archive.Serving }
+	if err := r.awaitChains(ctx, catalog, growing); err != nil {
+		return err
+	}
+	return r.checkLoss(catalog, at, func(*archive.Chain) bool { return false })
+}
+
+// awaitChains refreshes the catalog until no chain that ends with a serving shard is awaited, or their time is up.
+func (r *Store) awaitChains(ctx context.Context, catalog archive.Catalog, awaited func(*archive.Chain) bool) error {
+	open := func(c *archive.Chain) bool { return c.End().State == archive.Serving && awaited(c) }
 	for end := time.Now().Add(settleWithin); ; {
 		err := r.From.Refresh(ctx, catalog)
-		if err != nil || !slices.ContainsFunc(catalog, awaited) || time.Now().After(end) || !sleep.For(ctx, pollEvery) {
-			return cmp.Or(err, r.checkLoss(catalog, at, func(*archive.Chain) bool { return false }))
+		if err != nil || !slices.ContainsFunc(catalog, open) || time.Now().After(end) || !sleep.For(ctx, pollEvery) {
+			return cmp.Or(err, ctx.Err())
 		}
 	}
 }
@@ -188,18 +236,21 @@ func (r *Store) install(ctx context.Context, m *kv.Map, i int, c *shardCopy) err
 
 // vacate asks again until all are empty at once, since one that has started empty may join those that have not yet.
 func (r *Store) vacate(ctx context.Context, group replica.Operator) error {
-	ctx, cancel := context.WithTimeout(ctx, settleWithin)
-	defer cancel()
-	for {
+	for end := time.Now().Add(settleWithin); ; {
 		left := slices.DeleteFunc(group.Statuses(ctx), func(s replica.Status) bool { return !s.Bootstrapped && !s.Unreachable })
-		if len(left) == 0 {
-			return nil
+		// The managers are asked after the servers, and each server is told which group to
+		// leave. So however late this order arrives, it empties no group of a later restore.
+		if err := r.enter(ctx, kv.Replacing); err != nil || len(left) == 0 {
+			return err
 		}
+		limited, cancel := context.WithDeadline(ctx, end)
 		var asking sync.WaitGroup
 		for _, s := range left {
-			asking.Go(func() { _ = r.Client.Vacate(ctx, s.Address, s.Group) }) // The next round shows whether it did.
+			asking.Go(func() { _ = r.Client.Vacate(limited, s.Address, s.Group) }) // The next round shows whether it did.
 		}
-		if asking.Wait(); !sleep.For(ctx, pollEvery) {
+		asking.Wait()
+		cancel()
+		if time.Now().After(end) || !sleep.For(ctx, pollEvery) {
 			return fmt.Errorf("%s has not started again empty; start it with an empty directory, and repeat the command", left[0].Address)
 		}
 	}

@@ -36,23 +36,42 @@ func (p *Past) CopyTable(ctx context.Context, table string, into kv.Store, as st
 	err := p.each(ctx, func(ctx context.Context, _ int, c *shardCopy) error {
 		writing, ctx := errgroup.WithContext(ctx)
 		writing.SetLimit(tableWriters)
-		err := shard.CopySpans(c, []string{table}, c.holds, func(page *kv.Page, v *shard.View) (err error) {
-			for _, e := range page.Entries {
-				if slices.Contains(v.Locked, page.Key(e)) {
-					if e.Record, err = v.Outcome(page.Key(e), p.viewOf); err != nil {
-						return err
-					}
-				}
-				if e.Revision != 0 {
-					count.Add(1)
-					writing.Go(func() error { return w.insert(ctx, e.Name, e.Value) })
-				}
-			}
-			return ctx.Err()
+		err := p.recordsOf(ctx, c, table, func(e kv.Entry) {
+			count.Add(1)
+			writing.Go(func() error { return w.insert(ctx, e.Name, e.Value) })
 		})
 		return cmp.Or(writing.Wait(), err)
 	})
 	return count.Load(), err
+}
+
+// EachRecord visits the values of a table's records, several at once, and returns how many there are.
+func (p *Past) EachRecord(ctx context.Context, table string, visit func(value []byte)) (int64, error) {
+	var count atomic.Int64
+	err := p.each(ctx, func(ctx context.Context, _ int, c *shardCopy) error {
+		return p.recordsOf(ctx, c, table, func(e kv.Entry) {
+			count.Add(1)
+			visit(e.Value)
+		})
+	})
+	return count.Load(), err
+}
+
+// recordsOf visits one shard's records of a table, as they are once every transaction has ended.
+func (p *Past) recordsOf(ctx context.Context, c *shardCopy, table string, visit func(kv.Entry)) error {
+	return shard.CopySpans(c, []string{table}, c.holds, func(page *kv.Page, v *shard.View) (err error) {
+		for _, e := range page.Entries {
+			if slices.Contains(v.Locked, page.Key(e)) {
+				if e.Record, err = v.Outcome(page.Key(e), p.viewOf); err != nil {
+					return err
+				}
+			}
+			if e.Revision != 0 {
+				visit(e)
+			}
+		}
+		return ctx.Err()
+	})
 }
 
 // checkSubset fails if the table as has a record that table had not, since the two would be mixed.

@@ -43,10 +43,9 @@ func (s *shard) restore(ctx context.Context, client *kv.Client, o options) error
 	say := func(step string) { fmt.Printf("%6.1f s  %s\n", time.Since(began).Seconds(), step) }
 	order := restore.Store{
 		From: s.backup, Scratch: s.dir, Replace: true, KeySpace: "none", Client: client, Dialer: s.dialer, Say: say,
-		Announce: func(context.Context) error { return nil },
-		BeginGeneration: func(ctx context.Context, _ []byte) error {
+		Managers: restore.Unmanaged{Client: client, BeginGeneration: func(ctx context.Context) error {
 			return client.Begin(ctx, kv.Generation{Number: 1, Map: s.shards}, s.shards.Present(), func(int) bool { return true })
-		},
+		}},
 	}
 	if err := order.Run(ctx); err != nil {
 		return err

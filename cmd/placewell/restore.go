@@ -1,0 +1,130 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	agenttable "github.com/placewell/placewell/internal/agent/table"
+	"github.com/placewell/placewell/internal/gateway/ledger"
+	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/store/archive"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/restore"
+)
+
+func restoreStoreCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "store FILE|TARGET", Short: "Put the store back to a backup's file, or to any instant of a continuous backup", Args: endingInTarget(1)}
+	cmd.Long = cmd.Short + ".\nA FILE needs shards that are empty, or that nothing has written to.\n\n" + targetHelp
+	flags := addPastFlags(cmd)
+	replace := cmd.Flags().Bool("replace", false, "stop and replace shards that have been written to; their servers set the old state aside")
+	acceptLoss := cmd.Flags().Bool("accept-data-loss", false, "restore although the last writes and idempotency keys were never backed up")
+	return operate(cmd, func(ctx context.Context, o operator) error {
+		if isArchive(o.args[0]) {
+			return o.restoreArchive(ctx, restore.Store{At: flags.at, Scratch: flags.scratch, Replace: *replace, AcceptLoss: *acceptLoss})
+		}
+		file, err := os.Open(o.args[0])
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if slices.ContainsFunc([]string{"at", "replace"}, cmd.Flags().Changed) {
+			return errors.New("--at and --replace need a continuous backup, and this is a file of `placewell backup store`")
+		}
+		return o.restoreFile(ctx, file, *acceptLoss)
+	})
+}
+
+func (o operator) restoreFile(ctx context.Context, file io.ReadSeeker, acceptLoss bool) error {
+	return o.restoreStore(ctx, func(store *kv.Client) error {
+		if !acceptLoss {
+			if err := restore.CheckNothingLost(ctx, store); err != nil {
+				return err
+			}
+		}
+		err := o.RestoreStore(ctx, store, file)
+		return o.report(err, "the file has no write or idempotency key from after it was taken, so a retry of a later request runs again")
+	})
+}
+
+func (o operator) restoreArchive(ctx context.Context, order restore.Store) (err error) {
+	if order.From, _, err = openArchive(o.args[0]); err != nil {
+		return err
+	}
+	order.KeySpace, order.Dialer, order.Managers = ledger.Space, o.Dialer, o.Client
+	order.Say = func(step string) { fmt.Fprintln(o.out, step) }
+	return o.restoreStore(ctx, func(store *kv.Client) error {
+		order.Client = store
+		return order.Run(ctx)
+	})
+}
+
+func (o operator) restoreStore(ctx context.Context, load func(*kv.Client) error) error {
+	// Restored managers may yet learn of more shards from the machines.
+	if err := o.AwaitShards(ctx); err != nil {
+		return err
+	}
+	store, err := o.store(ctx)
+	if err != nil {
+		return err
+	}
+	if err := load(store); err != nil {
+		return err
+	}
+	return o.reportStore(ctx, "the store is restored")
+}
+
+func restoreTableCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "table TABLE TARGET --as NAME", Short: "Bring a table back from a continuous backup, beside the live one", Args: endingInTarget(2)}
+	cmd.Long = cmd.Short + ".\n\n" + targetHelp
+	flags := addPastFlags(cmd)
+	as := cmd.Flags().String("as", "", "the `name` of the new table")
+	_ = cmd.MarkFlagRequired("as") // It exists.
+	return operate(cmd, func(ctx context.Context, o operator) error {
+		_, err := o.table(ctx, o.args[0])
+		into, asErr := o.table(ctx, *as)
+		if err = cmp.Or(err, asErr); err != nil {
+			return err
+		}
+		if *as == o.args[0] || into.Number != nil {
+			return fmt.Errorf("the program uses the table %s; give --as a name of its own", *as)
+		}
+		store, err := o.store(ctx)
+		if err != nil {
+			return err
+		}
+		return flags.withPast(ctx, o.args[1], func(past *restore.Past, _ *archive.Archive, _ archive.Catalog) error {
+			return o.copyTable(ctx, past, store, admin.CopiedTable{Name: *as, From: o.args[0], Seal: past.Seal()})
+		})
+	})
+}
+
+func (o operator) copyTable(ctx context.Context, past *restore.Past, store *kv.Client, table admin.CopiedTable) error {
+	sameGeneration, err := store.KeepToGeneration(ctx)
+	if err != nil {
+		return err
+	}
+	var forms agenttable.FormSets
+	records, err := past.EachRecord(ctx, table.From, forms.Add)
+	if err != nil || records == 0 {
+		return cmp.Or(err, fmt.Errorf("table %s had no records as of %v", table.From, past.At))
+	}
+	_, err = past.CopyTable(ctx, table.From, store, table.Name, func(ctx context.Context, _ string) (uint64, error) {
+		version, err := o.BeginCopy(ctx, admin.TableCopy{CopiedTable: table, Holds: forms.Sets()})
+		// A later generation refuses this version, so one check covers every write that is made as it.
+		return version, cmp.Or(sameGeneration(ctx), err)
+	})
+	if err == nil {
+		err = sameGeneration(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return o.report(o.NoteTable(ctx, table), fmt.Sprintf("%s has the %d records of %s as of %v", table.Name, records, table.From, past.At))
+}

@@ -1,0 +1,58 @@
+package admin
+
+import (
+	"context"
+	"io"
+
+	"github.com/placewell/placewell/internal/cluster/schema"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+const (
+	// OpOrderRestore lets a restore from a continuous backup enter a phase, unless it has been displaced or cancelled.
+	OpOrderRestore = rpc.Op[kv.RestoreOrder, struct{}](155)
+	// OpBeginCopy logs what a table is about to be given, and returns the version as which that may be written.
+	OpBeginCopy = rpc.Op[TableCopy, uint64](156)
+	// OpCompleteSeal returns a shard's seal with all that the managers have logged, and may not have copied to it yet.
+	OpCompleteSeal = rpc.Op[[]byte, []byte](157)
+)
+
+// A TableCopy is a CopiedTable whose records have yet to be written. Holds has each set of forms that they have.
+type TableCopy struct {
+	CopiedTable
+	Holds [][]schema.Form
+}
+
+// OrderRestore is the Order of a restore.Store.
+func (c *Client) OrderRestore(ctx context.Context, order kv.RestoreOrder) error {
+	return sendUpgraded(ctx, c, "a restore from a continuous backup", OpOrderRestore, order)
+}
+
+// FinishRestore begins the generation of a store whose shards are all held by one attempt to restore a backup with the given seal.
+func (c *Client) FinishRestore(ctx context.Context, attempt uint64, seal []byte) error {
+	return c.beginGeneration(ctx, Generation{Cause: Restored, Seal: seal, Attempt: attempt})
+}
+
+// BeginCopy returns the version as which records may now be copied into a table. From
+// then on, a deploy is checked against all of them, however far the copy comes.
+func (c *Client) BeginCopy(ctx context.Context, table TableCopy) (version uint64, err error) {
+	err = c.withLeader(ctx, func(conn *rpc.Conn, leader string) error {
+		if err = requireUpgraded("restoring a table", leader, conn.Release()); err == nil {
+			version, err = OpBeginCopy.Call(ctx, conn, table)
+		}
+		return err
+	})
+	return version, err
+}
+
+// BackUpStore writes a backup of the store, with the tables' fields and expiries as the managers have them.
+func (c *Client) BackUpStore(ctx context.Context, store *kv.Client, w io.Writer) error {
+	return store.BackupSealed(ctx, w, func(seal []byte) ([]byte, error) {
+		complete, err := call(ctx, c, OpCompleteSeal, seal)
+		if OpCompleteSeal.LackedBy(err) {
+			return seal, nil
+		}
+		return complete, err
+	})
+}

@@ -1,0 +1,162 @@
+package storekeeper
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/release"
+	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/manager/records"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// A restore from a continuous backup runs in an operator's command, which may die or be suspended at any
+// point. So the log says which run may go on, and the run asks before each step that changes the store.
+//
+// Invariant: once a run has been let into kv.Replacing, no group that it has seen serves again,
+// except by the generation of a restore. Before that, any generation cancels the run.
+
+const restoreKey = records.Key[loggedRestore]("restore")
+
+// loggedRestore has the latest run, and the furthest phase that any run has entered since the last generation.
+type loggedRestore struct {
+	Store uint64
+	kv.RestoreOrder
+}
+
+const restoringFault = "a restore from a continuous backup has not ended; if `placewell restore store` has stopped, run it again with --replace"
+
+var errHalfRestored = errors.New("a restore from a continuous backup has begun to replace the shards, so they may not show one instant; " +
+	"run `placewell restore store` again with --replace, or give the restore up by starting every shard's servers empty")
+
+// restore returns the zero value if none is under way in the present store.
+func (k *Keeper) restore() (loggedRestore, error) {
+	logged, err := restoreKey.Get(k.leader.Log())
+	if shards := k.shards.Load(); shards == nil || logged.Store != shards.Store() {
+		return loggedRestore{}, err
+	}
+	return logged, err
+}
+
+// OrderRestore serves admin.OpOrderRestore.
+func (k *Keeper) OrderRestore(ctx context.Context, order kv.RestoreOrder) (none struct{}, _ error) {
+	if order.Attempt == 0 || order.Phase < kv.Fetching || order.Phase > kv.Replacing {
+		return none, fmt.Errorf("a restore has no attempt %d with a phase %d", order.Attempt, order.Phase)
+	}
+	// This question is repeated for each server, and must not wait for a look at shards that are being emptied.
+	if logged, err := k.restore(); err != nil || order.Phase == kv.Replacing && logged.RestoreOrder == order {
+		return none, err
+	}
+	k.Editing.Lock()
+	defer k.Editing.Unlock()
+	topology, err := k.rediscover(ctx)
+	if err != nil {
+		return none, err
+	}
+	if topology.Map == nil {
+		return none, errors.New("the cluster has no store")
+	}
+	logged, err := k.restore()
+	if err != nil {
+		return none, err
+	}
+	if order.Phase != kv.Fetching && order.Attempt != logged.Attempt {
+		return none, kv.ErrRestoreDisplaced
+	}
+	k.restoreSeen = time.Now()
+	next := kv.RestoreOrder{Attempt: order.Attempt, Phase: max(order.Phase, logged.Phase)}
+	if err := k.leader.Commit(restoreKey.Set(loggedRestore{topology.Map.Store(), next})); err != nil {
+		return none, err
+	}
+	for i, in := range topology.Shards {
+		// An earlier run that has had its generation could still open the shards that it holds.
+		if !in.Stopped && (in.HoldsInstant() || in.Answered() && order.Phase == kv.Stopping) {
+			if err := k.client.Stop(ctx, i); err != nil {
+				return none, err
+			}
+		}
+	}
+	return none, nil
+}
+
+// AnnounceRestore serves admin.OpAnnounceRestore, with which an older command begins a restore that nothing could cancel.
+func (k *Keeper) AnnounceRestore(_ context.Context, none struct{}) (struct{}, error) {
+	return none, fmt.Errorf("a restore from a continuous backup needs the placewell command of %s", release.Current)
+}
+
+// checkRestore refuses a generation that may neither finish nor cancel the restore that is under way. The caller holds k.Editing.
+func (k *Keeper) checkRestore(topology *kv.Topology, asked admin.Generation) error {
+	logged, err := k.restore()
+	if err != nil {
+		return err
+	}
+	if asked.Cause == admin.Restored {
+		return logged.checkFinish(topology, asked.Attempt)
+	}
+	return logged.checkCancel(topology)
+}
+
+// endRestore comes before each generation, so that no run goes on once a shard serves again.
+func (k *Keeper) endRestore() error {
+	if logged, err := k.restore(); err != nil || logged.Attempt == 0 {
+		return err
+	}
+	return k.leader.Commit(restoreKey.Delete())
+}
+
+// checkFinish fails unless the attempt holds every shard, and no later one has taken over. A command of v0.7.0 names no attempt.
+func (r loggedRestore) checkFinish(topology *kv.Topology, attempt uint64) error {
+	for _, i := range topology.Map.Present() {
+		in := topology.Shards[i]
+		displaced := in.HoldsInstant() && r.Attempt != 0 && r.Attempt != attempt
+		if !in.Held || attempt != 0 && in.Restore.Attempt != attempt || displaced {
+			return fmt.Errorf("%s: %w", topology.Name(i), kv.ErrRestoreDisplaced)
+		}
+	}
+	return nil
+}
+
+// checkCancel fails if a shard that would serve may yet be emptied, or shows another instant than the rest.
+// The shards' own marks decide the latter, since the log may be older than the restore.
+func (r loggedRestore) checkCancel(topology *kv.Topology) error {
+	shards := topology.Shards
+	// If a shard serves, the log is from a backup that was taken during a restore which has since ended.
+	replacing := r.Phase == kv.Replacing && !slices.ContainsFunc(shards, kv.Inspection.Serves)
+	restored := slices.IndexFunc(shards, kv.Inspection.HoldsInstant)
+	for _, in := range shards {
+		if in.Answered() && (replacing || restored >= 0 && in.Restore.Attempt != shards[restored].Restore.Attempt) {
+			return errHalfRestored
+		}
+	}
+	return nil
+}
+
+// abandonedAfter is how long every shard may serve before a restore that was to stop them counts as having changed nothing.
+const abandonedAfter = 30 * time.Second
+
+// forgetAbandonedRestore keeps a later fault from being blamed on a restore that stopped no shard.
+func (k *Keeper) forgetAbandonedRestore(topology *kv.Topology) error {
+	if !k.restoring() || !allServe(topology) {
+		return nil
+	}
+	k.Editing.Lock()
+	defer k.Editing.Unlock()
+	logged, err := k.restore()
+	if err != nil || time.Since(k.restoreSeen) < abandonedAfter {
+		return err
+	}
+	logged.Phase = kv.Fetching
+	return k.leader.Commit(restoreKey.Set(logged))
+}
+
+// allServe reports false from the first shard that a restore stops until the next generation.
+func allServe(topology *kv.Topology) bool { return topology.Fault() == "" && topology.Silence() == "" }
+
+// restoring reports whether a restore may have stopped or emptied shards, which cannot say why they are empty.
+func (k *Keeper) restoring() bool {
+	logged, _ := k.restore() // It only chooses the advice.
+	return logged.Phase >= kv.Stopping
+}

@@ -1,0 +1,24 @@
+package kv
+
+// A RestorePhase says how far a restore from a continuous backup may have changed the store.
+type RestorePhase uint8
+
+// The phases, in order.
+const (
+	Fetching  RestorePhase = iota + 1 // the shards serve
+	Stopping                          // they are stopped, and can still be resumed
+	Replacing                         // their servers may be emptied at any moment
+)
+
+// A RestoreOrder asks the managers to let one run of a restore enter a phase. Entering
+// Fetching displaces any earlier run, and entering Stopping stops the shards.
+type RestoreOrder struct {
+	Attempt uint64
+	Phase   RestorePhase
+}
+
+// Serves reports whether the shard takes clients' writes.
+func (in Inspection) Serves() bool { return in.Answered() && !in.Held && !in.Stopped }
+
+// HoldsInstant reports whether a restore from a continuous backup has replaced the shard, and has not opened it.
+func (in Inspection) HoldsInstant() bool { return in.Held && !in.Restore.ofFile() }

@@ -1,0 +1,33 @@
+package restore
+
+import (
+	"context"
+
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// Unmanaged stands in for the Managers of a store that has none, as in a benchmark. It lets every run go on.
+type Unmanaged struct {
+	Client          *kv.Client
+	BeginGeneration func(context.Context) error
+}
+
+// OrderRestore implements Managers.
+func (u Unmanaged) OrderRestore(ctx context.Context, order kv.RestoreOrder) error {
+	if order.Phase != kv.Stopping {
+		return nil
+	}
+	for i, in := range kv.DiscoverTopology(u.Client.Map(), u.Client.Inspector(ctx)).Shards {
+		if in.Serves() {
+			if err := u.Client.Stop(ctx, i); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// FinishRestore implements Managers.
+func (u Unmanaged) FinishRestore(ctx context.Context, _ uint64, _ []byte) error {
+	return u.BeginGeneration(ctx)
+}
