@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/cluster/notice"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/store/archive"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/pki"
@@ -194,5 +195,24 @@ func TestAMendedTargetIsSoonNoProblem(t *testing.T) {
 		b.ok(os.Rename(away, b.target.Location))
 		time.Sleep(4 * time.Second)
 		b.equal(b.status().Store.Backup.Problem, "")
+	})
+}
+
+func TestARemovalWaitsUntilTheShardsLastWritesAreBackedUp(t *testing.T) {
+	simulateBackup(t, func(b *backedUp) {
+		_, stop := b.addStore()
+		b.startBackup(time.Hour)
+		away, removal := filepath.Join(b.TempDir(), "away"), admin.Rearrangement{Shard: 1, Remove: true}
+		b.ok(os.Rename(b.target.Location, away))
+		time.Sleep(2 * time.Second)
+		at := kv.InstantOf(time.Now())
+		if err := b.Rearrange(b.Context(), removal); err == nil || !strings.Contains(err.Error(), "keep its servers running") {
+			b.Fatalf("while the target was away, the removal gave %v", err)
+		}
+		b.ok(os.Rename(away, b.target.Location))
+		b.eventually("the removal has ended", func() bool { return b.Rearrange(b.Context(), removal) == nil })
+		stop()
+		b.wantShipping(true)
+		b.equal(len(b.catalog().At(at)), 2)
 	})
 }

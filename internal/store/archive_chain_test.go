@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -139,4 +140,26 @@ func TestTheFirstSecondsOfAnAddedShardCanBeRestored(t *testing.T) {
 		wrong = fmt.Errorf("the backup has %v, and not %v", a.catalog().Windows(), serving)
 	}
 	knownbug.Expect(t, "instants-before-a-base", wrong)
+}
+
+func TestALeaderThatBeganFromACopyShipsTheLogOfTheOthers(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	servers := c.addShard(3, "")
+	a, r := c.startBackup(c.backupDirectory()), &rounds{t: t, client: c.client(pki.Process)}
+	must.Pass(t, os.Rename(a.plan.Target.Location, c.dir+"/away"))
+	r.run(3)
+	fresh := servers[(slices.Index(servers, c.serving(servers))+1)%3]
+	fresh.stop()
+	must.Pass(t, os.RemoveAll(fresh.config.Dir))
+	fresh.start()
+	must.Eventually(t, "the emptied replica leads", func() bool {
+		leader := c.serving(servers)
+		_ = c.manager.HandOver(t.Context(), leader.config.Address, fresh.config.Address) // It is refused until that one is ready.
+		return leader == fresh
+	})
+	must.Pass(t, os.Rename(c.dir+"/away", a.plan.Target.Location))
+	a.awaitShipped()
+	must.Pass(t, a.catalog().CheckGaps())
+	r.wantAsOf(a.tablesAt(r.committed[1], "rounds"), r.committed[1])
 }

@@ -60,6 +60,8 @@ type shipper struct {
 	// last is the segment that it put last, and mended rings when the log goes on after a failure.
 	last   archive.Segment
 	mended sleep.Bell
+	// unanswered is when it began to wait for a replica that may have log which it lacks.
+	unanswered time.Time
 
 	mu                                              sync.Mutex
 	progress                                        kv.BackupProgress
@@ -265,7 +267,7 @@ func stateOf(in kv.Inspection) archive.State {
 // shipSegment reports whether there is more to ship, up to the instant at which the shard had the state of end.
 func (s *shipper) shipSegment(ctx context.Context, end archive.Segment) (more bool, _ error) {
 	from := s.state()
-	commands, last, err := s.commands(from.Index)
+	commands, last, err := s.commands(ctx, from.Index)
 	if errors.Is(err, replica.ErrTrimmed) {
 		s.log.Warn("the continuous backup has a gap, since the log that it lacks could not be kept; it goes on from a new base", "since", from.Instant)
 		status, _ := s.group.Status()

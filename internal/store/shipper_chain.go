@@ -103,7 +103,7 @@ func (s *shipper) hasEndOf(ctx context.Context, chain *archive.Chain) (bool, err
 	}
 	found := wanted == nil
 	for after := p.Index; after < end.Last; {
-		commands, last, err := s.commands(after)
+		commands, last, err := s.commands(ctx, after)
 		switch {
 		case errors.Is(err, replica.ErrTrimmed):
 			return false, nil
@@ -114,15 +114,6 @@ func (s *shipper) hasEndOf(ctx context.Context, chain *archive.Chain) (bool, err
 		after = last
 	}
 	return found, nil
-}
-
-// commands is replica.Group.Commands, for which a file that is trimmed while it is read would be an error of the disk.
-func (s *shipper) commands(after uint64) (commands [][]byte, last uint64, err error) {
-	commands, last, err = s.group.Commands(after)
-	if err != nil && after < s.group.LogStart() {
-		err = replica.ErrTrimmed
-	}
-	return commands, last, err
 }
 
 // checkTarget fails unless the target is still the store's, and still the one that took the last segment.

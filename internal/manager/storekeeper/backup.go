@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -141,6 +142,32 @@ func (k *Keeper) checkBackedUp(ctx context.Context, next *kv.Map, server string)
 		if d, _ := k.client.Describe(ctx, server); d.Database != "" { // It has just answered a probe.
 			return errors.New("a PostgreSQL shard cannot be part of the continuous backup; run `placewell backup stop` first")
 		}
+	}
+	return nil
+}
+
+// unshippedLeaver returns a shard that is being removed, and whose last commits the backup has yet to get, or -1.
+// Its servers have the only copy of that log, so the removal must not end.
+func (k *Keeper) unshippedLeaver(topology *kv.Topology) int {
+	plan, err := k.backupPlan(topology)
+	for _, i := range topology.Map.Present() {
+		p := topology.Shards[i].Backup
+		if backedUp := !plan.Stops() && (err == nil || p.Chain != ""); backedUp && !p.Ended && topology.Map.Spans(i) == nil {
+			return i
+		}
+	}
+	return -1
+}
+
+// checkLeaverShips fails if a removal has only the backup left to wait for, and that has a problem.
+func (k *Keeper) checkLeaverShips(topology *kv.Topology) error {
+	i := k.unshippedLeaver(topology)
+	if i < 0 || !topology.Shards[i].Answered() || len(topology.Shards[i].Keeps) > 0 {
+		return nil
+	}
+	if h := k.backupHealth(topology); h != nil && h.Problem != "" && h.AgeSeconds > backupLate.Seconds() {
+		return fmt.Errorf("shard %d leaves once the backup has its last writes, so keep its servers running, and repeat the command after "+
+			"you have mended or stopped the backup: %s", i+1, h.Problem)
 	}
 	return nil
 }

@@ -31,6 +31,9 @@ func (k *Keeper) Rearrange(ctx context.Context, change admin.Rearrangement) (*kv
 	if err != nil {
 		return nil, err
 	}
+	if err := k.checkLeaverShips(topology); err != nil {
+		return nil, err
+	}
 	if standing, err := awaited(topology, next == topology.Map); standing != nil || err != nil {
 		return standing, err
 	}

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -245,4 +246,41 @@ func TestABackupsFilesArePrivate(t *testing.T) {
 		}
 		return err
 	}))
+}
+
+func TestAStoreThatIsRestoredIntoFewerShardsNeedsOnlyThose(t *testing.T) {
+	t.Parallel()
+	h, restored := inDirectory(t), chainOf(0, 9)
+	for shard, state := range []State{Serving, Vacant, Serving} {
+		h.base(chainOf(shard, 1), 1)
+		h.log(chainOf(shard, 1), 1, 2, state)
+	}
+	h.base(restored, 4)
+	h.log(restored, 4, 9, Serving)
+	must.Pass(t, h.NoteNeed(t.Context(), restored, 40, "1"))
+	// The number of the shard that was removed is used again, by one that never ships.
+	must.Pass(t, h.NoteNeed(t.Context(), restored, 75, "11"))
+	if latest := h.catalog().Latest(); latest != 74 {
+		t.Errorf("the latest instant is %d", latest)
+	}
+	surveyed := must.Have(h.Survey(t.Context(), kv.Settings{Map: &kv.Map{Shards: [][]string{{"server"}}}}))(t)
+	must.Pass(t, h.Prune(t.Context(), surveyed, restored, 60))
+	if left := h.catalog(); len(left) != 1 {
+		t.Errorf("%v are left", left.Windows())
+	}
+}
+
+func TestTheStoresUnitMayWriteTheManualsBackupDirectory(t *testing.T) {
+	t.Parallel()
+	find := func(file, pattern string) string {
+		found := regexp.MustCompile(pattern).FindSubmatch(must.Have(os.ReadFile("../../../" + file))(t))
+		if found == nil {
+			t.Fatalf("%s has no %s", file, pattern)
+		}
+		return string(found[1])
+	}
+	target := find("docs/continuous-backup.md", `backup start (/\S+)`)
+	if writable := find("deploy/systemd/placewell-store.service", `\nReadWritePaths=-?(\S+)`); !strings.HasPrefix(target, writable) {
+		t.Errorf("the unit may write %s, and not %s", writable, target)
+	}
 }

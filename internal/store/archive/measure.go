@@ -111,26 +111,31 @@ func (a *Archive) NoteNeed(ctx context.Context, chain string, from kv.Instant, s
 	return a.putPacked(ctx, chain+"/"+fmt.Sprintf(needForm, from, shards), nil)
 }
 
-// neededWith returns the shards without which a chain's cannot be restored to an instant.
-func (c Catalog) neededWith(chain *Chain, at kv.Instant) (shards []int) {
+// neededWith returns the shards without which a chain's cannot be restored to an instant, each with a time when it was in the store.
+func (c Catalog) neededWith(chain *Chain, at kv.Instant) map[int]kv.Instant {
+	shards := map[int]kv.Instant{}
 	for _, n := range slices.Backward(chain.needs) {
 		if n.from <= at {
-			return n.shards.List()
+			for _, shard := range n.shards.List() {
+				shards[shard] = n.from
+			}
+			return shards
 		}
 	}
 	// v0.7.0 made no notes, so its chains need every shard that had had a base.
 	for _, other := range c {
 		if other.Store == chain.Store && len(other.sources) > 0 && other.sources[0].Base.Instant <= at {
-			shards = append(shards, other.Shard)
+			shards[other.Shard] = max(shards[other.Shard], min(other.sources[0].Base.Instant, other.Runs[0][0].Instant))
 		}
 	}
 	return shards
 }
 
-// removedBy reports whether a shard had left a store by an instant.
-func (c Catalog) removedBy(store uint64, shard int, at kv.Instant) bool {
+// removed reports whether a shard left a store between two instants. A restored store may give its number to another.
+func (c Catalog) removed(store uint64, shard int, from, to kv.Instant) bool {
 	return slices.ContainsFunc(c, func(other *Chain) bool {
-		return other.Store == store && other.Shard == shard && other.End().State == Vacant && other.End().Instant <= at
+		end := other.End()
+		return other.Store == store && other.Shard == shard && end.State == Vacant && from <= end.Instant && end.Instant <= to
 	})
 }
 
@@ -138,9 +143,10 @@ func (c Catalog) removedBy(store uint64, shard int, at kv.Instant) bool {
 func (c Catalog) Restores(at kv.Instant) bool {
 	given := c.At(at)
 	for _, s := range given {
-		lacks := func(shard int) bool { return given[shard].Chain == nil && !c.removedBy(s.Store, shard, at) }
-		if slices.ContainsFunc(c.neededWith(s.Chain, at), lacks) {
-			return false
+		for shard, since := range c.neededWith(s.Chain, at) {
+			if given[shard].Chain == nil && !c.removed(s.Store, shard, since, at) {
+				return false
+			}
 		}
 	}
 	return len(given) > 0

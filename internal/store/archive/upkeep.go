@@ -21,7 +21,7 @@ func (a *Archive) Survey(ctx context.Context, settings kv.Settings) (all Catalog
 			return all, err
 		}
 		for _, c := range chains {
-			gone := c.Store < m.Store() || shard < len(m.Shards) && m.Removed(shard)
+			gone := c.Store < m.Store() || shard >= len(m.Shards) || m.Removed(shard)
 			if shard != settings.Index && (!gone || settings.Index != m.Present()[0]) {
 				c.outline()
 			}
@@ -40,7 +40,7 @@ func (c *Chain) outline() {
 
 // Prune deletes what is needed neither for the last instant up to horizon that the catalog restores, nor for any later
 // one. So while some shard ships nothing, the others keep what goes with its last. Only the leader that writes the chain own
-// may call it, and not while it puts a base. It also deletes the chains that ended before the oldest base that it keeps.
+// may call it, and not while it puts a base. It also deletes the chains that ended before that instant and the oldest base that it keeps.
 func (a *Archive) Prune(ctx context.Context, catalog Catalog, own string, horizon kv.Instant) error {
 	at := slices.IndexFunc(catalog, func(c *Chain) bool { return c.Name == own })
 	if at < 0 {
@@ -56,9 +56,7 @@ func (a *Archive) Prune(ctx context.Context, catalog Catalog, own string, horizo
 		return err
 	}
 	for _, c := range catalog {
-		// Another shard of this store may only be unable to reach the target, and then its chain is all that it has.
-		replaced := c.Store < chain.Store || c.Store == chain.Store && c.Shard == chain.Shard || catalog.removedBy(c.Store, c.Shard, horizon)
-		if c != chain && replaced && len(kept) > 0 && c.End().Instant < min(horizon, kept[0].Instant) {
+		if c != chain && len(kept) > 0 && c.End().Instant < min(horizon, kept[0].Instant) {
 			unneeded = append(unneeded, c.objects...)
 		}
 	}

@@ -18,6 +18,8 @@ const (
 	OpStop = rpc.Op[struct{}, struct{}](72)
 	// OpVacate has a server set its state aside and start empty, if it is a member of the given group.
 	OpVacate = rpc.Op[uint64, struct{}](73)
+	// OpLendLog asks one replica for a part of its log that has not been backed up, and that its leader lacks.
+	OpLendLog = rpc.Op[LogWanted, LentLog](140)
 )
 
 // A BackupTarget is where a continuous backup is kept.
@@ -98,6 +100,20 @@ type BackupProgress struct {
 
 // Stopped reports whether the shard's last order, if any, was to make no backup.
 func (p BackupProgress) Stopped() bool { return p.Target == "" && p.Chain == "" }
+
+// LogWanted names the entries that follow After, in the log of a replica group's leader of a term.
+type LogWanted struct{ Group, Term, After uint64 }
+
+// A LentLog has the commands in the entries that were wanted, up to Last. It is zero if the replica does not have them.
+type LentLog struct {
+	Commands [][]byte
+	Last     uint64
+}
+
+// BorrowLog asks a server for a part of its log.
+func (c *Client) BorrowLog(ctx context.Context, address string, wanted LogWanted) (LentLog, error) {
+	return callServerWith(ctx, c, address, OpLendLog, wanted)
+}
 
 // RequireEmbedded fails unless every shard of m can have a continuous backup, or be restored from one. All their servers must answer.
 func (c *Client) RequireEmbedded(ctx context.Context, m *Map) error {
