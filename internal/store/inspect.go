@@ -38,6 +38,7 @@ func (s *server) registerUpkeep(mux *rpc.Mux) {
 		s.backups.plan.Store(&plan)
 		return none, nil
 	})
+	kv.OpLendLog.Handle(mux, s.lendLog)
 	kv.OpStop.Handle(mux, s.stop)
 	kv.OpVacate.Handle(mux, s.vacate)
 	kv.OpHold.Handle(mux, s.hold)

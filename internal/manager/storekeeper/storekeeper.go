@@ -187,7 +187,7 @@ func (k *Keeper) install(ctx context.Context) error {
 	}
 	k.Editing.Lock()
 	defer k.Editing.Unlock()
-	if k.shards.Load() != topology.Map {
+	if k.shards.Load() != topology.Map || k.unshippedLeaver(topology) >= 0 {
 		return nil
 	}
 	return k.replace(topology.Map.Settled(), false)
