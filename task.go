@@ -122,7 +122,7 @@ func BindTask[T, A any](c TaskContract[A], run func(T, context.Context, A) error
 			return none, run(impl.(T), ctx, arg)
 		}
 		m.Tasks, m.Bindings = append(m.Tasks, kind), append(m.Bindings, decl.Bind(c.method, untyped, nil))
-		m.Background = append(m.Background, decl.Background{Run: func(ctx context.Context, _ any) error {
+		m.Background = append(m.Background, decl.Background{Tasks: true, Run: func(ctx context.Context, _ any) error {
 			agent.RunTasks(ctx, kind, c.method)
 			return nil
 		}})

@@ -32,8 +32,8 @@ func nodeCommand() *cobra.Command {
 		Short: "Run a machine's gateway and its share of the program",
 		Long: `Run a machine's gateway and its share of the program.
 
-The program's processes listen on the 32 ports after --listen, and other machines
-dial them at the 32 ports after --advertise. On SIGTERM the node fails its health
+The program's processes listen on the 128 ports after --listen, and other machines
+dial them at the 128 ports after --advertise. On SIGTERM the node fails its health
 check, has its modules moved elsewhere and finishes its requests before it exits.
 A second signal ends it at once.`,
 		PreRunE: reapIfInit,

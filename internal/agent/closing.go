@@ -14,6 +14,7 @@ type moduleDoor struct {
 	// closed is set until the module opens again. After that, shutBefore is as in detachedWork.
 	closed     bool
 	shutBefore uint32
+	gaveUp     bool
 }
 
 // drainReplica returns once a module whose replica is withdrawn may close.
@@ -29,10 +30,7 @@ func (a *Agent) drainReplica(module int) {
 func (d *detachedWork) tryShutModule(module int, look uint32, giveUp time.Time) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if !d.giveUp.IsZero() && d.giveUp.Before(giveUp) {
-		giveUp = d.giveUp // The whole process has been waiting for longer.
-	}
-	if awaited, _ := d.awaits(func(g detached) bool { return g.module == module }, giveUp); awaited {
+	if d.awaitsModuleLocked(module, giveUp) {
 		return false
 	}
 	d.doors[module] = moduleDoor{closed: true, shutBefore: look}
@@ -50,6 +48,38 @@ func (a *Agent) Settle() {
 	ctx, cancel := context.WithDeadline(context.Background(), a.workload.detached.deadline())
 	defer cancel()
 	a.workload.awaitQuiet(ctx)
+}
+
+// Yield closes a module of a process that is stopping, as soon as that module has no work of its own. Until then it takes
+// local calls, since that work may lead back to it. Afterwards they go to its successor.
+func (a *Agent) Yield(module int) {
+	<-a.stopping.Done()
+	for giveUp := time.Now().Add(detachedPatience); ; time.Sleep(quietFor) {
+		if replica := a.host.Replica(module); replica != nil && (!replica.Idle() || a.graph.Running(module)) {
+			giveUp = time.Now().Add(detachedPatience)
+		} else if !a.workload.detached.awaitsModule(module, giveUp) {
+			a.host.Yield(module)
+			return
+		}
+	}
+}
+
+func (d *detachedWork) awaitsModule(module int, giveUp time.Time) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.awaitsModuleLocked(module, giveUp)
+}
+
+// awaitsModuleLocked is awaits for one module, which has its patience only once.
+func (d *detachedWork) awaitsModuleLocked(module int, giveUp time.Time) (awaited bool) {
+	if !d.giveUp.IsZero() && d.giveUp.Before(giveUp) {
+		giveUp = d.giveUp // The whole process has been waiting for longer.
+	}
+	if door := d.doors[module]; !door.gaveUp {
+		awaited, door.gaveUp = d.awaits(func(g detached) bool { return g.module == module }, giveUp)
+		d.doors[module] = door
+	}
+	return awaited
 }
 
 // A replicaLife is the context that the host gives to an open function. It ends as Close begins.

@@ -85,3 +85,25 @@ func TestAnOnlyReplicaThatHasMovedWritesNoMore(t *testing.T) {
 		t.Errorf("its worker's write gave %v, and its call %v", wrote, called)
 	}
 }
+
+func TestAStoppingProcessYieldsItsOnlyReplicaBesideAnotherModulesRequest(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		only := new(closer)
+		slow := func(*closer, context.Context, []byte) (int, error) { time.Sleep(time.Minute); return 0, nil }
+		p := start(t, memory.New(), module(outer, func(context.Context) error { time.Sleep(time.Hour); return nil }),
+			placewell.Define("inner", func(context.Context) (*closer, error) { return only, nil }, placewell.Bind(inner, slow), placewell.MaxReplicas(1)))
+		p.run(stage(control.Alone), 0, 1)
+		go func() { _, _ = outer.Call(p.ctx, nil) }()
+		go func() { _ = call(p.ctx) }()
+		synctest.Wait()
+		p.Drain()
+		go p.Yield(1)
+		for _, closed := range []bool{false, true} {
+			if time.Sleep(40 * time.Second); only.closed.Load() != closed {
+				t.Errorf("with its own call over: %v, it has closed: %v", closed, !closed)
+			}
+		}
+		time.Sleep(time.Hour)
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/placewell/placewell/internal/agent/decl"
@@ -107,11 +108,15 @@ func (a *Agent) startBackground(module int, replica *host.Replica) {
 }
 
 // runInEachVersion runs a resumable module's background work again when a rollback adopts the process,
-// unless it had finished by itself.
+// unless it had finished by itself. A runner of tasks starts beside the last one, which lasts as long as its attempts.
 func (a *Agent) runInEachVersion(module int, replica *host.Replica, work decl.Background) {
+	var runners sync.WaitGroup
+	defer runners.Wait()
 	for replica.Ending.Err() == nil {
 		e := a.versionState.Load()
-		if a.keepRunning(e, module, replica, work) {
+		if work.Tasks {
+			runners.Go(func() { a.keepRunning(e, module, replica, work) })
+		} else if a.keepRunning(e, module, replica, work) {
 			return
 		}
 		select {

@@ -45,7 +45,7 @@ func RunTasks(ctx context.Context, kind *task.Kind, method *decl.Method) {
 			}
 			return 1
 		},
-		Admit: a.config.Admit,
+		Admit: a.config.Admit, Places: a.runners.placesOf(kind),
 		Attempt: func(ctx context.Context, t *queue.Task) (bool, error) {
 			started, err := a.attemptTask(ctx, e, m, kind, t)
 			if started {
@@ -73,6 +73,13 @@ type taskRunners struct {
 	mu       sync.Mutex
 	versions []control.Version
 	ended    sleep.Bell
+	// places maps each *task.Kind to the Places that its runners share.
+	places sync.Map
+}
+
+func (r *taskRunners) placesOf(kind *task.Kind) chan struct{} {
+	places, _ := r.places.LoadOrStore(kind, make(chan struct{}, kind.Concurrency))
+	return places.(chan struct{})
 }
 
 func (r *taskRunners) add(version control.Version) {

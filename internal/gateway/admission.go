@@ -116,14 +116,16 @@ func (g *Gateway) leased(v *version) bool {
 }
 
 // Drained reports whether the gateway will never again admit to a version, and
-// has none of its requests in flight. Those of an older version count too: a rollback
-// may have overtaken its drain, and they lose their lease together with this one.
+// has none of its requests in flight. Those of an older version that has been removed count
+// too, unless they run in processes that another version has adopted.
 func (g *Gateway) Drained(number control.Version) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	v := g.versions[number]
 	return g.rights.Closed(number, g.config.Now()) && (v == nil || v.inFlight == 0) &&
-		!slices.ContainsFunc(g.removed, func(older *version) bool { return older.number <= number })
+		!slices.ContainsFunc(g.removed, func(older *version) bool {
+			return older.number <= number && (older.heir == 0 || older.heir == number || older.number == number)
+		})
 }
 
 // MaxHold returns the longest that a request was held for a version's cut.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"net/http"
@@ -18,7 +19,9 @@ import (
 
 // version is a release as the gateway serves it.
 type version struct {
-	number   control.Version
+	number control.Version
+	// heir is the latest rollback that has adopted its processes, or 0. The gateway's lock guards it.
+	heir     control.Version
 	inHeader []string // number, as the values of VersionHeader
 	router   Router
 	mux      *routeTable
@@ -81,6 +84,11 @@ func (g *Gateway) AddVersion(release *control.Release, router Router) error {
 	}
 	for _, other := range g.versions {
 		v.shareRoutes(other)
+	}
+	for _, old := range append(slices.Clip(g.removed), g.versions[release.Adopts]) {
+		if old != nil && cmp.Or(old.heir, old.number) == release.Adopts {
+			old.heir = v.number
+		}
 	}
 	if serving := g.versions[g.rights.Newer.Version]; serving != nil {
 		v.noteFormer(serving)

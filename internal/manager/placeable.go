@@ -8,6 +8,7 @@ import (
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/manager/planner"
+	"github.com/placewell/placewell/internal/manager/readiness"
 )
 
 // placeable returns the machines that a version's planner is to see. It takes one that is left out to lose its
@@ -75,4 +76,12 @@ func ofKnownModules(release *control.Release, processes []control.ProcessStatus)
 		p.Busy, p.Running = slices.DeleteFunc(slices.Clone(p.Busy), unknown), slices.DeleteFunc(slices.Clone(p.Running), runsUnknown)
 	}
 	return processes, false
+}
+
+// mayBeTakingFrom reports whether a placement gives a machine a limited module that the planner may be giving to another
+// right now, since it has yet to see that the machine is back. Orders from it would let the old copy work again.
+func mayBeTakingFrom(n fleet.Node, release *control.Release, placement *readiness.Placement) bool {
+	limited := func(module int) bool { return release.Program.Modules[module].MaxReplicas > 0 }
+	return n.UpSince.After(placement.AsOf) &&
+		slices.ContainsFunc(placement.Plan.Slots[n.Machine.Name], func(slot control.Slot) bool { return slices.ContainsFunc(slot.Modules, limited) })
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/manager/planner"
+	"github.com/placewell/placewell/internal/manager/readiness"
 )
 
 func TestAMachineThatCannotRunTheVersionStillCountsForItsOnlyCopy(t *testing.T) {
@@ -43,5 +44,22 @@ func TestAMachineThatCannotRunTheVersionStillCountsForItsOnlyCopy(t *testing.T) 
 		if status.Processes, status.Problem = nil, "not a directory"; pass().Slots[other.Machine.Name] == nil {
 			t.Errorf("%s: no copy starts once the first has closed", name)
 		}
+	}
+}
+
+func TestAMachineThatReturnsHasNoOrdersForALimitedModuleUntilThePlannerHasSeenIt(t *testing.T) {
+	release := &control.Release{Program: control.Program{Modules: []control.Module{{}, {MaxReplicas: 1}}}}
+	machines := fleet.New(time.Hour, nil, func() {})
+	before := machines.Snapshot().At.Add(-1)
+	if err := machines.Connect().Tell(&control.Status{Machine: control.Machine{Name: "m", Incarnation: 1}}); err != nil {
+		t.Fatal(err)
+	}
+	after := machines.Snapshot()
+	held := func(asOf time.Time, module int) bool {
+		plan := control.Plan{Slots: map[string][]control.Slot{"m": {{Modules: []int{module}}}}}
+		return mayBeTakingFrom(after.Nodes[0], release, &readiness.Placement{Plan: plan, AsOf: asOf})
+	}
+	if !held(before, 1) || held(before, 0) || held(after.At, 1) {
+		t.Error("its orders are not held just while an earlier plan gives it the limited module")
 	}
 }

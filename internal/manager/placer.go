@@ -215,7 +215,7 @@ func (p *placer) step() time.Duration {
 	}
 	notes := p.planner.TakeNotes()
 	p.conditions.Store(new(p.planner.Conditions()))
-	next := &readiness.Placement{Plan: plan}
+	next := &readiness.Placement{Plan: plan, AsOf: snapshot.At}
 	next.Ready, next.Missing = p.planner.Ready()
 	if err := p.planner.Problem(); err != nil {
 		next.Misfit = err.Error()
@@ -241,7 +241,8 @@ func (p *placer) step() time.Duration {
 	}
 	changed, p.withheld = changed || p.withheld, false
 	last := p.placement.Swap(next)
-	if last == nil || changed || last.Ready != next.Ready {
+	held := func(n fleet.Node) bool { return mayBeTakingFrom(n, p.release, last) }
+	if last == nil || changed || last.Ready != next.Ready || slices.ContainsFunc(snapshot.Nodes, held) {
 		r.changed.Ring()
 	}
 	return stepEvery

@@ -35,6 +35,7 @@ type rolloutRunner struct {
 	judge    *readiness.Judge
 	maxHold  time.Duration
 	assigned assignments
+	fencer   fencer
 }
 
 func (c *rolloutRunner) pass() time.Duration {
@@ -79,6 +80,7 @@ func (c *rolloutRunner) pass() time.Duration {
 		waiting = "the managers' log refuses: " + err.Error()
 	}
 	c.stores.DemandFloor(action.RaiseFloor)
+	c.fencer.demand(c.leaderState, action.Fence)
 	c.publish(waiting)
 	switch {
 	case action.Wake != 0:
@@ -97,7 +99,7 @@ func (c *rolloutRunner) refused() {
 
 // observe gathers the facts about the newest version.
 func (c *rolloutRunner) observe() rollout.Facts {
-	facts := rollout.Facts{StoreFloor: c.stores.Floor()}
+	facts := rollout.Facts{StoreFloor: c.stores.Floor(), Fenced: c.fencer.fenced.Load()}
 	state, placers := c.running()
 	facts.Judging = c.judging.progress(state.Active())
 	if len(placers) == 0 {

@@ -59,7 +59,9 @@ type Route struct {
 type Background struct {
 	// Job, if set, names work that runs on one replica only.
 	Job string
-	Run func(ctx context.Context, impl any) error
+	// Tasks marks the runner of a kind of task.
+	Tasks bool
+	Run   func(ctx context.Context, impl any) error
 }
 
 // Problemf records a mistake in the declaration.

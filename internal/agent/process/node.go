@@ -236,6 +236,11 @@ func (m *member) apply(old, now control.ProcessOrders) {
 	if !m.unlessStopping(m.agent.Apply, orders) {
 		m.agent.Bequeath(orders)
 	}
+	if len(old.Yield) == 0 {
+		for _, module := range now.Yield {
+			go m.agent.Yield(module)
+		}
+	}
 }
 
 // unlessStopping passes orders on. A stopping process still needs its lease and routes, but starts nothing.

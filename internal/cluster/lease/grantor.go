@@ -43,6 +43,7 @@ type Grantor struct {
 	restored       bool
 	holders        map[control.Incarnation]*record
 	hurried        map[control.Version]bool
+	ended          []control.Version
 
 	// serving may be admitted from opens, and previous, if known, until then.
 	serving, previous control.Version
@@ -67,6 +68,8 @@ type record struct {
 	told control.Version
 	// The holder has said that all versions up to these are drained, are quiet, have no module left to close, and exited.
 	drained, quiet, closed, exited control.Version
+	// said is what it last said of each version that it has. It is nil until then.
+	said map[control.Version]word
 	// answered is the round for which all its versions that are asked are quiet. It is 0 if none is asked, and 1 if one is not quiet.
 	answered uint64
 	// yields is set by each of its requests, and cleared when it misses a recall.
@@ -116,7 +119,7 @@ func (g *Grantor) Grant(arrived, now clock.Time, request Request) (Grant, bool) 
 		return Grant{}, false
 	}
 	grant := Grant{
-		Request: request, Length: g.length, Floor: g.floor, Standby: g.standby,
+		Request: request, Length: g.length, Floor: g.floor, Ended: g.ended, Standby: g.standby,
 		Pace: time.Duration(len(g.holders)) * pacePerHolder,
 	}
 	end := arrived.Add(Stretch(g.length))
@@ -171,7 +174,7 @@ func (g *Grantor) StandBy(blue control.Version) { g.standby = blue }
 
 // Retire stops leasing the processes of every version before the latest cut.
 func (g *Grantor) Retire() {
-	g.floor = g.serving
+	g.floor, g.ended = g.serving, nil
 	for _, r := range g.holders {
 		r.oldLease = r.lease
 	}

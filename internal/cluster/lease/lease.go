@@ -53,6 +53,8 @@ type Grant struct {
 	Length time.Duration
 	// Floor is the oldest version whose processes the lease covers.
 	Floor control.Version
+	// Ended lists the versions above Floor that it does not cover either.
+	Ended []control.Version `cbor:",omitempty"`
 	// Standby is the latest version that became a standby. A node that was away must
 	// learn that with its lease, since its orders may come later.
 	Standby control.Version `cbor:",omitempty"`

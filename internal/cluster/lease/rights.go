@@ -1,6 +1,8 @@
 package lease
 
 import (
+	"slices"
+
 	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/cluster/control"
 )
@@ -13,6 +15,8 @@ type Rights struct {
 	// keep the lease that they had, OldUntil, in which to stop.
 	Floor, OldFloor control.Version
 	OldUntil        clock.Time
+	// ended is nil, or has the Ended of every grant. It is never changed in place.
+	ended *[]control.Version
 	// Standby is the latest version that is known to have become a standby.
 	Standby control.Version
 	// Log is that of the latest grant.
@@ -60,12 +64,30 @@ func (r Rights) Begun(v control.Version, now clock.Time) bool { return r.Closed(
 // LeasedUntil returns when the node's processes of version v must stop working.
 func (r Rights) LeasedUntil(v control.Version) clock.Time {
 	switch {
+	case r.hasEnded(v):
 	case v >= r.Floor:
 		return r.Until
 	case v >= r.OldFloor:
 		return r.OldUntil
 	}
 	return 0
+}
+
+func (r Rights) hasEnded(v control.Version) bool {
+	return r.ended != nil && slices.Contains(*r.ended, v)
+}
+
+// noteEnded takes a grant's Ended. Another log may give those numbers to other builds.
+func (r *Rights) noteEnded(g Grant) {
+	ended := slices.Clone(g.Ended)
+	if r.ended != nil && g.Log == r.Log {
+		ended = append(ended, *r.ended...)
+	}
+	slices.Sort(ended)
+	ended = slices.DeleteFunc(slices.Compact(ended), func(v control.Version) bool { return v < r.OldFloor })
+	if r.ended = nil; len(ended) > 0 {
+		r.ended = &ended
+	}
 }
 
 // widen adds w to the windows, keeping those of the two latest versions.

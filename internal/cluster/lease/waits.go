@@ -18,6 +18,7 @@ func (g *Grantor) Heard(status control.Status) {
 		r.closed = max(r.closed, g.doneUpTo(status, func(v control.VersionStatus) bool { return v.Asleep }))
 		r.quiet = max(r.quiet, g.doneUpTo(status, func(v control.VersionStatus) bool { return v.Quiet || g.givenUp(v.Version) }))
 		g.noteRound(r, status.Versions)
+		r.noteEach(status.Versions)
 	}
 }
 

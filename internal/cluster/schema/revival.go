@@ -18,7 +18,9 @@ func (c *Catalog) checkRevival(t Table) error {
 				continue
 			}
 			_, declares := byPath(reached.Fields)[e.Path]
-			covered := func(other Erasure) bool { return other.Number == f.Number && other.Path == e.Path && other.Stamp >= e.Stamp }
+			covered := func(other Erasure) bool {
+				return other.Number == f.Number && other.Path == e.Path && other.Stamp >= e.Stamp
+			}
 			if declares && c.holds(t, f) && !slices.ContainsFunc(erasures, covered) {
 				return fmt.Errorf("%w: %s was erased from schema number %d, and records of %s could give it its values back; leave it out of %s",
 					ErrUnreadable, describe(e.Path), e.Number, f.Label, reached.Label)

@@ -36,6 +36,8 @@ type Node struct {
 	Shunned bool
 	// CPU is the share of its cores that it last reported in use, and Loss the share of its packets lost.
 	CPU, Loss float64
+	// UpSince is when it last came up.
+	UpSince time.Time
 	// Unheard is how long ago it last sent anything, when the Snapshot was taken.
 	Unheard time.Duration
 
@@ -70,6 +72,8 @@ type Snapshot struct {
 	// Partial says that many machines are missing and are likely to be back
 	// soon, as after an election. Acting on it would tear down a healthy cluster.
 	Partial bool
+	// At is when it was taken.
+	At time.Time
 }
 
 // Fleet is safe for concurrent use.
@@ -126,7 +130,7 @@ func (f *Fleet) Snapshot() Snapshot {
 	defer f.mu.Unlock()
 	now := time.Now()
 	f.assess(now)
-	s := Snapshot{Nodes: make([]Node, len(f.sorted)), Partial: !f.partialSince.IsZero()}
+	s := Snapshot{Nodes: make([]Node, len(f.sorted)), Partial: !f.partialSince.IsZero(), At: now}
 	for i, n := range f.sorted {
 		s.Nodes[i] = n.Node
 		s.Nodes[i].Unheard = now.Sub(n.heard)
@@ -224,7 +228,7 @@ func (f *Fleet) setUp(n *node, up bool, now time.Time) {
 	}
 	n.Up, n.missed = up, time.Time{}
 	if up {
-		f.lastReturn = now
+		f.lastReturn, n.UpSince = now, now
 	} else if !n.Leaving {
 		n.missed = now
 	}

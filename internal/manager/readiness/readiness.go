@@ -38,6 +38,8 @@ type Placement struct {
 	Missing string
 	// Misfit says why the constraints cannot be met.
 	Misfit string
+	// AsOf is when the fleet was as the planner saw it.
+	AsOf time.Time
 }
 
 // Verdict is Ready, or has a reason in Waiting or Failed.

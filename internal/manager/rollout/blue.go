@@ -61,7 +61,7 @@ func (s *State) inIncident() bool { return s.rollout(s.Serving.Version).Rollback
 // mayGoBack reports whether blue's processes could be kept for a rollback. Those of a build
 // that a rollback has left are not, nor are any while an older version has yet to be fenced.
 func (s *State) mayGoBack() bool {
-	return s.blueRuns() && s.Blue.Build.Origin != 0 && !s.inIncident() && len(s.Older) == 0 &&
+	return s.blueRuns() && s.Blue.Build.Origin != 0 && !s.inIncident() && len(s.Older) == 0 && len(s.Departed) == 0 &&
 		s.Data.Check(s.Blue.Build.Tables, schema.Consent{Rollback: true}) == nil
 }
 
@@ -120,9 +120,14 @@ func (d *Driver) adopting(now clock.Time, wall time.Time, r Rollout, blue BlueFa
 
 // startsEarly reports whether a queued rollout may start before blue is gone. A rollback may, and so
 // may the fix that follows it, since a bad build serves or a fault stands for as long as they wait.
+// A fix may use only half of the places, so that its own rollback has one.
 func (d *Driver) startsEarly(r Rollout) bool {
 	s := d.state
-	if s.Standby || len(s.Older) >= MaxOlder || !r.Rollback && !s.inIncident() {
+	older, departed := MaxOlder, MaxDeparted
+	if !r.Rollback {
+		older, departed = MaxOlder/2, MaxDeparted/2
+	}
+	if s.Standby || len(s.Older) >= older || len(s.Departed) >= departed || !r.Rollback && !s.inIncident() {
 		return false
 	}
 	_, err := s.Check(r.Request) // its tables may need blue to be gone
@@ -142,7 +147,11 @@ func (d *Driver) draining(now clock.Time, wall time.Time, facts Facts) Action {
 	if s.Serving.Adopted != 0 {
 		timeout = max(timeout, s.Serving.Build.Timeout) // the adopted version's drain was overtaken
 	}
-	if busy := d.Leases.Draining(now, s.Blue.Version, timeout); len(busy) > 0 {
+	busy := d.Leases.Draining(now, s.Blue.Version, timeout)
+	if next := d.departing(now, len(busy) > 0); next != nil {
+		return Action{Commit: next}
+	}
+	if len(busy) > 0 {
 		which := fmt.Sprint("version ", s.Blue.Version)
 		if len(s.Older) > 0 {
 			which += " or an older one"
@@ -156,7 +165,7 @@ func (d *Driver) draining(now clock.Time, wall time.Time, facts Facts) Action {
 		d.settling, d.settlingSince = s.Blue.Version, now
 		d.Leases.AskAgain()
 	}
-	awaited := s.Blue.Build.Origin != 0 && now.Sub(d.settlingSince) < settleTime
+	awaited := s.Blue.Build.Origin != 0 && (!s.Blue.Build.Bad || len(s.Older) > 0) && now.Sub(d.settlingSince) < settleTime
 	if awaited && d.Leases.Stirred() && len(d.Leases.Working(now, s.Blue.Version)) == 0 {
 		d.Leases.AskAgain()
 	}
@@ -212,6 +221,9 @@ func (d *Driver) fence() Action {
 
 func (d *Driver) retiring(now clock.Time, wall time.Time, facts Facts) Action {
 	s := d.state
+	if closing := s.unfenced(); closing != 0 {
+		return Action{Waiting: fmt.Sprintf("version %d is closing its modules, and every store shard must then refuse it", closing)}
+	}
 	if blue := s.Blue.Version; blue != 0 {
 		if action, waits := d.awaitClose(now); waits {
 			return action
@@ -262,6 +274,9 @@ func (s *State) retire(facts Facts, wall time.Time) *State {
 		if len(s.Older) > 0 {
 			s.Closing = cmp.Or(s.Closing, s.Older[0].Version)
 		}
+		if s.Blue.Build.Bad && s.Closing != 0 {
+			s.noteDeparture(s.Blue) // It must not have the time that the others have to close.
+		}
 		s.Floor, s.Standby, s.Older = s.Serving.Version, false, nil
 		r.MaxHold, r.Retired = max(r.MaxHold, facts.MaxHold), wall
 	})
@@ -271,8 +286,8 @@ func (s *State) retire(facts Facts, wall time.Time) *State {
 func (s *State) bury(facts Facts, wall time.Time) *State {
 	return s.editServing(func(s *State, r *Rollout) {
 		if s.Blue.Version != 0 {
-			s.Data.Gone(s.Blue.Version)
-			s.Blue, s.Closing, r.Gone = Running{}, 0, wall
+			s.Data.Gone(s.Serving.Version - 1)
+			s.Blue, s.Departed, s.Closing, r.Gone = Running{}, nil, 0, wall
 		}
 		if r.Phase == Retiring && facts.Judging == "" {
 			r.finish(facts.MaxHold, wall)

@@ -92,7 +92,7 @@ func (s *State) Restart(highest control.Version, cause string, wall time.Time) *
 		s.Last = max(s.Last, highest) + 1
 		// A backup's floor would lease versions that have since been declared gone.
 		s.Serving.Version, s.Floor, s.Blue, s.Standby, s.Restored = s.Last, s.Last, Running{}, false, true
-		s.Serving.Adopted, s.Older, s.Closing = 0, nil, 0
+		s.Serving.Adopted, s.Older, s.Departed, s.Closing = 0, nil, nil, 0
 		s.Data.WentBack()
 		if served.Origin != 0 {
 			s.Last++

@@ -36,14 +36,16 @@ type Facts struct {
 	Blue    BlueFacts
 	// StoreFloor is a version below which every shard refuses writes.
 	StoreFloor control.Version
+	// Fenced, if set, is one more version whose writes they refuse.
+	Fenced control.Version
 }
 
 // Action is what a Driver wants done.
 type Action struct {
 	// Commit, if set, is to be logged.
 	Commit *State
-	// RaiseFloor, if set, is to be sent to every shard and then shown in Facts.
-	RaiseFloor control.Version
+	// RaiseFloor and Fence, if set, are to be sent to every shard and then shown in Facts.
+	RaiseFloor, Fence control.Version
 	// Wake, if set, is an instant at which Step should run punctually.
 	Wake clock.Time
 	// Waiting says what the active rollout waits for, and Blockers on which nodes.
@@ -74,6 +76,8 @@ type Driver struct {
 	// settling is the latest version up to which no gateway has a request in flight, since settlingSince.
 	settling      control.Version
 	settlingSince clock.Time
+	// These two are settlingSince and closingSince for each version that leaves by itself.
+	idleSince, departedSince map[control.Version]clock.Time
 	// closingSince is when this leader first saw that blue was to close its modules. Closed is set once it waits no longer for that.
 	closingSince clock.Time
 	closed       bool
@@ -99,12 +103,14 @@ func NewDriver(now clock.Time, state *State, roster []control.Incarnation) *Driv
 		log.Closing = cmp.Or(state.Closing, state.Blue.Version)
 	}
 	d := &Driver{Leases: lease.NewGrantor(now, log), since: now, closingSince: now, waitBegan: now.Add(-state.Waited)}
+	d.idleSince, d.departedSince = map[control.Version]clock.Time{}, map[control.Version]clock.Time{}
 	d.setState(state)
 	return d
 }
 
 func (d *Driver) setState(state *State) {
 	d.state = state
+	d.noteDepartures()
 	if state.Standby || state.StoodBy != 0 && state.StoodBy == state.Blue.Version {
 		d.Leases.StandBy(state.Blue.Version)
 	}
@@ -156,6 +162,10 @@ func (d *Driver) Refused() { d.lift() }
 
 // Step decides what to do next. The wall time is only recorded.
 func (d *Driver) Step(now clock.Time, wall time.Time, facts Facts) Action {
+	return d.fenceDeparted(now, facts, d.step(now, wall, facts))
+}
+
+func (d *Driver) step(now clock.Time, wall time.Time, facts Facts) Action {
 	s, r := d.state, d.state.Active()
 	if r.Phase == Starting {
 		return d.startingBeside(now, wall, r, facts)

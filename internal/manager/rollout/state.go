@@ -28,7 +28,9 @@ const (
 	MaxQueued = 16  // rollouts that have not ended
 	MaxEnded  = 100 // ended rollouts, whose IDs are still recognized
 	MaxBuilds = 8   // the serving build and those that rollbacks can reach
-	MaxOlder  = 2   // versions before blue that still have requests in flight
+	MaxOlder  = 4   // versions before blue that still have requests in flight
+	// MaxDeparted bounds the versions that have left ahead of an older one, since the catalog keeps their tables.
+	MaxDeparted = 16
 )
 
 // Phase is how far a rollout has come. Its values are stored.
@@ -129,11 +131,13 @@ type State struct {
 	Lease time.Duration
 	// Last is the highest version number that has been given out.
 	Last control.Version
-	// Serving is the version of the latest cut. Blue is the one before it, until
+	// Serving is the version of the latest cut. Blue is the latest before it that has not departed, until
 	// it is gone.
 	Serving, Blue Running
-	// Older holds the versions before Blue whose drain a later cut has overtaken. They retire with Blue.
+	// Older holds the versions before Blue whose drain a later cut has overtaken. They retire with Blue, unless they depart.
 	Older []Running `cbor:",omitempty"`
+	// Departed holds the versions that have been told to exit ahead of the others. They are gone when Blue is.
+	Departed []Departure `cbor:",omitempty"`
 	// Closing is the oldest version before Blue that has retired and may still be closing. It is gone when Blue is.
 	// Like Older, it is used only once every manager knows it.
 	Closing control.Version `cbor:",omitempty"`

@@ -48,10 +48,10 @@ func (s *Supervisor) openChannel(conn net.Conn, p *process, version func() contr
 	control.WatchProcess.Handle(mux, c.watch)
 	control.TellProcess.Handle(mux, func(_ context.Context, status control.ProcessStatus) (control.None, error) {
 		status.Clip()
-		unleased := false
-		c.set(func() { c.told, unleased = status, c.orders.LeasedUntil == 0 })
-		if unleased {
-			s.change(func() {}) // It may have ended a doubt.
+		awaited := false
+		c.set(func() { c.told, awaited = status, c.orders.LeasedUntil == 0 || len(c.orders.Yield) > 0 })
+		if awaited {
+			s.change(func() {}) // It may have ended a doubt, or made way for its successor.
 		}
 		return control.None{}, nil
 	})

@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// Ports is how many ports after the node's own its processes may take.
-	Ports = 32
+	// Ports is how many ports after the node's own its processes may take. That is 16 for each version that can run or be closing in an incident.
+	Ports = 128
 	// outputWait is how long the output of a process that has exited is still read, since
 	// a child that has left its group may hold the pipe open.
 	outputWait = 5 * time.Second

@@ -34,20 +34,39 @@ func (s *Supervisor) beginReplacements(v *version) {
 
 // handOver lets a successor start beside a replaced process that still has requests to finish, so
 // that a long request keeps neither the module down nor the other replicas from their turns. It
-// does so only while the memory of a second version is free for it, and never for a module that
-// limits its copies. The caller holds s.mu.
+// does so only while the memory of a second version is free for it, and once any module that
+// limits its copies has closed. The caller holds s.mu.
 func (s *Supervisor) handOver(v *version) {
-	for _, other := range s.versions {
-		if other != v && other.orders.Stage != control.Standby {
-			return
-		}
-	}
 	for _, sl := range v.slots {
-		if p := sl.process; p != nil && p.lingers && sl.predecessor == nil && !slices.ContainsFunc(sl.wanted.Modules, v.limits) {
+		if p := sl.process; s.mayHandOver(sl) && !p.holds(v.limits) {
 			sl.predecessor, sl.process = p, nil
 			p.vacated <- nil
 		}
 	}
+}
+
+func (s *Supervisor) mayHandOver(sl *slot) bool {
+	for _, other := range s.versions {
+		if other != sl.version && other.orders.Stage != control.Standby {
+			return false
+		}
+	}
+	return sl.process != nil && sl.process.lingers && sl.predecessor == nil
+}
+
+// withYield asks a stopping process for the modules that limit their copies, if their successors
+// are waiting. The process would otherwise keep them for as long as any request of its other modules. The caller holds s.mu.
+func (s *Supervisor) withYield(orders control.ProcessOrders, sl *slot, p *process) control.ProcessOrders {
+	if v := sl.version; (sl.ctx.Err() != nil || p == sl.predecessor || s.mayHandOver(sl)) && v.ctx.Err() == nil {
+		orders.Yield = slices.DeleteFunc(slices.Clone(sl.wanted.Modules), func(module int) bool { return !v.limits(module) })
+	}
+	return orders
+}
+
+// holds reports whether the process has last said that one of the chosen modules is open, opening or closing.
+func (p *process) holds(chosen func(module int) bool) bool {
+	said := p.lastWord()
+	return slices.ContainsFunc(said.Busy, chosen) || slices.ContainsFunc(said.Running, func(m control.ModuleStatus) bool { return chosen(m.Module) })
 }
 
 // stopWhenReplaced asks a process to stop once its turn has come, and kills it if it does

@@ -53,7 +53,7 @@ func (s *Supervisor) Doubt(doubting bool) {
 // limits reports whether a module of the version limits its replicas.
 func (v *version) limits(module int) bool {
 	modules := v.orders.Release.Program.Modules
-	return module < len(modules) && modules[module].MaxReplicas > 0
+	return module >= 0 && module < len(modules) && modules[module].MaxReplicas > 0
 }
 
 // unleasedClose is how long a limited module that has moved may keep its process's other modules from working.
@@ -64,15 +64,9 @@ const unleasedClose = 5 * time.Second
 func (s *Supervisor) leasedUntil(v *version, sl *slot) clock.Time {
 	p := sl.process
 	lost := func(module int) bool {
-		return module >= 0 && v.limits(module) && (sl.ctx.Err() != nil || !slices.Contains(sl.wanted.Modules, module))
+		return v.limits(module) && (sl.ctx.Err() != nil || !slices.Contains(sl.wanted.Modules, module))
 	}
-	holdsLost := func() bool {
-		if p == nil {
-			return false
-		}
-		said := p.lastWord()
-		return slices.ContainsFunc(said.Busy, lost) || slices.ContainsFunc(said.Running, func(m control.ModuleStatus) bool { return lost(m.Module) })
-	}
+	holdsLost := func() bool { return p != nil && p.holds(lost) }
 	if s.doubting {
 		sl.doubted = sl.doubted || slices.ContainsFunc(sl.wanted.Modules, v.limits) || holdsLost()
 	} else if sl.doubted = sl.doubted && holdsLost(); sl.doubted && !p.hurried {

@@ -42,11 +42,18 @@ func (s *Supervisor) stopWhenDropped(running context.Context, p *process, sl *sl
 		}
 	}
 	asked := time.Now()
-	select {
-	case <-sleep.AfterAwake(running, s.closeTimeout):
-	case <-sl.version.inTheWay:
+	overdue := sleep.AfterAwake(running, s.closeTimeout)
+	before := func(event <-chan struct{}) bool {
+		select {
+		case <-event:
+			return true
+		case <-overdue:
+		case <-running.Done():
+		}
+		return false
+	}
+	if before(sl.version.inTheWay) && before(sl.version.unleased.Done()) {
 		sleep.Awake(running, min(sl.version.grace, s.closeTimeout)-time.Since(asked))
-	case <-running.Done():
 	}
 	if running.Err() == nil {
 		slog.Error("killing a process that has not stopped in time", "version", sl.version.number.Load(), "slot", sl.name)
@@ -57,6 +64,13 @@ func (s *Supervisor) stopWhenDropped(running context.Context, p *process, sl *sl
 // wasDropped reports whether the version is no longer ordered, and never served.
 func (v *version) wasDropped() bool {
 	return v.ordered.Err() != nil && v.orders.Stage == control.Starting
+}
+
+// noteUnleased lets a version that is no longer ordered be hurried, once the managers have ended its time to close. The caller holds s.mu.
+func (s *Supervisor) noteUnleased(v *version) {
+	if number := v.number.Load(); v.wasDropped() || number < s.rights.Floor || s.rights.LeasedUntil(number) == 0 {
+		v.unlease()
+	}
 }
 
 // makeRoom hurries the exit of the versions that are no longer ordered. They have no request in flight,

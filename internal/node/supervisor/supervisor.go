@@ -113,9 +113,11 @@ type version struct {
 	ordered context.Context
 	unorder context.CancelFunc
 	// inTheWay is closed if the version has left the orders, and another waits for its place.
-	// It then has grace to exit.
+	// Once unleased has ended, which is when it can soon write nothing, it then has grace to exit.
 	inTheWay chan struct{}
 	grace    time.Duration
+	unleased context.Context
+	unlease  context.CancelFunc
 }
 
 // New returns a supervisor with no orders.
@@ -176,6 +178,7 @@ func (s *Supervisor) reconcile() {
 	for number, v := range s.versions {
 		if s.orders.Find(number).Version == 0 {
 			v.unorder()
+			s.noteUnleased(v)
 		}
 		if s.closed || v.ordered.Err() != nil {
 			v.drop(why)
@@ -216,7 +219,7 @@ func (s *Supervisor) reconcile() {
 		s.noteLeaving(v)
 		for _, sl := range v.slots {
 			for _, p := range sl.processes() {
-				p.order(s.processOrders(v, sl))
+				p.order(s.withYield(s.processOrders(v, sl), sl, p))
 			}
 		}
 	}
@@ -231,6 +234,7 @@ func (s *Supervisor) addVersion(orders control.VersionOrders) *version {
 	}
 	v.number.Store(orders.Version)
 	v.ordered, v.unorder = context.WithCancel(context.Background())
+	v.unleased, v.unlease = context.WithCancel(context.Background())
 	v.ctx, v.drop = context.WithCancelCause(context.Background())
 	s.versions[orders.Version] = v
 	s.running.Go(func() { s.fetch(v, orders.Release.Binary) })

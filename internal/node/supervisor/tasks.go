@@ -17,11 +17,11 @@ func (s *Supervisor) admit(context.Context, control.None) (control.Version, erro
 	return version, nil
 }
 
-// Attempting reports whether a process may have an attempt at a task under way, for a version or an older one.
+// Attempting reports whether a process of a version may have an attempt at a task under way, for that version or one that it has adopted.
 func (s *Supervisor) Attempting(number control.Version) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, v := range s.versions {
+	if v := s.versions[number]; v != nil {
 		for _, sl := range v.slots {
 			for _, p := range sl.processes() {
 				if oldest := p.reported().Attempting; oldest != 0 && oldest <= number {

@@ -140,12 +140,24 @@ func repeatIfUnknown[Resp any](call func() (Resp, error)) (reply Resp, err error
 // RaiseFloor returns nil once every shard refuses writes from versions below the
 // given one. A shard that is added later takes the floor over with its slots.
 func (c *Client) RaiseFloor(ctx context.Context, version uint64) error {
+	return c.configureAll(ctx, Settings{Floor: version})
+}
+
+// Fence returns nil once every shard whose rows have FencingFormat refuses the writes of one version.
+func (c *Client) Fence(ctx context.Context, version uint64) error {
+	return c.configureAll(ctx, Settings{Fence: version})
+}
+
+// FencingFormat is the first format of rows in which a shard can refuse a version above its floor.
+const FencingFormat = 4
+
+func (c *Client) configureAll(ctx context.Context, want Settings) error {
 	for {
 		r := c.routes.Load()
 		var group errgroup.Group
 		for _, l := range r.present {
 			group.Go(func() error {
-				has, err := repeat(ctx, l, OpConfigure, Settings{Floor: version})
+				has, err := repeat(ctx, l, OpConfigure, want)
 				c.SetMap(has.Map)
 				return err
 			})

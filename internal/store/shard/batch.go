@@ -116,7 +116,7 @@ func (b *Batch) swap(r *kv.Request, s *session) kv.Answer {
 		return kv.Answer{Status: kv.Dismissed}
 	case !b.serves(r.Key.Slot()):
 		return b.elsewhere(r.Epoch)
-	case r.Fenced(b.settings.floor):
+	case b.settings.refuses(&r.Write):
 		return kv.Answer{Status: kv.Fenced}
 	case r.Step != nil:
 		return b.step(r, s)
