@@ -9,6 +9,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/manager/evacuation"
 	"github.com/placewell/placewell/internal/manager/fleet"
+	"github.com/placewell/placewell/internal/manager/readiness"
 	"github.com/placewell/placewell/internal/manager/replace"
 	"github.com/placewell/placewell/internal/manager/rollout"
 	"github.com/placewell/placewell/internal/route"
@@ -38,6 +39,7 @@ type dispatcher struct {
 // dispatch holds what the orders for one version are made from.
 type dispatch struct {
 	common       control.VersionOrders
+	placement    *readiness.Placement
 	plan         control.Plan
 	sweeps       []string
 	directory    *route.Directory
@@ -72,6 +74,9 @@ func (d *dispatcher) pass() time.Duration {
 	controls, closed := d.controls.Load(), d.evacuation.Load().Closed
 	refuge := hasRefuge(snapshot.Nodes, controls)
 	for _, n := range snapshot.Nodes {
+		if slices.ContainsFunc(versions, func(v *dispatch) bool { return mayBeTakingFrom(n, v.common.Release, v.placement) }) {
+			continue
+		}
 		orders := common
 		orders.Stranded = n.Leaving && !refuge
 		orders.Closed = closed[n.Machine.Name]
@@ -98,7 +103,7 @@ func (d *dispatcher) prepare(state *rollout.State, placers []*placer, snapshot f
 	var programs []*control.Program
 	versions := map[control.Version]*dispatch{}
 	d.mu.Lock()
-	settling, round := d.driver.Settling(), d.driver.Leases.Round()
+	settling, round := d.driver.Settlers(state), d.driver.Leases.Round()
 	d.mu.Unlock()
 	sites := d.evacuate(state.Serving.Version, snapshot)
 	for i, staged := range state.Versions()[:len(placers)] {
@@ -121,9 +126,9 @@ func (d *dispatcher) prepare(state *rollout.State, placers []*placer, snapshot f
 		if !policy.Equal(*v.common.Data) {
 			v.common.Data = &policy
 		}
-		v.plan, v.sweeps = placement.Plan, state.Data.Sweeps(staged.Version)
+		v.placement, v.plan, v.sweeps = placement, placement.Plan, state.Data.Sweeps(staged.Version)
 		v.common.Stage, v.common.Routes = d.stageOf(staged), v.plan.Routes
-		if v.common.Settle = staged.Version <= settling; v.common.Settle {
+		if v.common.Settle = slices.Contains(settling, staged.Version); v.common.Settle {
 			v.common.Round = round
 		}
 		v.common.Wake, v.common.OpenWithin = state.Opening(staged)

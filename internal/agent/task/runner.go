@@ -6,6 +6,7 @@
 package task
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -55,6 +56,8 @@ type Runner struct {
 	Admit func(context.Context) (uint64, error)
 	// Attempt runs a task's function once. If it did not start that, its error says why.
 	Attempt func(context.Context, *queue.Task) (started bool, err error)
+	// Places, if set, is shared with the replica's other runners of the kind. Its capacity is the Concurrency.
+	Places chan struct{}
 	// Driver is nil outside a test.
 	Driver *Driver
 
@@ -68,7 +71,7 @@ type Runner struct {
 
 // Run runs tasks until ctx ends, and then waits for the attempts under way. The context must be the program's.
 func (r *Runner) Run(ctx context.Context) {
-	r.places = make(chan struct{}, r.Concurrency)
+	r.places = cmp.Or(r.Places, make(chan struct{}, r.Concurrency))
 	defer r.work.Wait()
 	if r.Schedule != nil {
 		r.work.Go(func() { r.keepSchedule(ctx) })

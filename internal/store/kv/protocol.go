@@ -81,6 +81,8 @@ type Settings struct {
 	Map   *Map
 	Index int
 	Floor uint64
+	// Fence, in a request, is one more version whose writes are to be refused.
+	Fence uint64 `cbor:",omitempty"`
 	// Format is that of the shard's rows. The managers raise it to RowFormat once every server of the
 	// shard runs release.Current, and only then may the rows hold a part that is new.
 	Format uint64 `cbor:",omitempty"`

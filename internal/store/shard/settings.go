@@ -15,6 +15,7 @@ import (
 // settings is the row that changes only on the manager's orders and in moves.
 type settings struct {
 	floor  uint64
+	fenced fences
 	shards *kv.Map // nil until the shard is installed
 	index  int
 	owned  spans
@@ -60,7 +61,7 @@ func (s *settings) awaited(span kv.Span) spans {
 func (s *settings) append(buf []byte) []byte {
 	// Only rows of generationFormat have these parts.
 	more := len(s.barred) > 0 || s.out != outgoing{} || s.droppedBefore != 0
-	buf = field.AppendUints(buf, s.floor, uint64(s.index), field.Flags(s.settled, s.held, more), uint64(len(s.owned)))
+	buf = field.AppendUints(buf, s.floor, uint64(s.index), field.Flags(s.settled, s.held, more, len(s.fenced) > 0), uint64(len(s.owned)))
 	buf = appendSpans(appendSpans(buf, s.leaving), s.owned...)
 	if more {
 		buf = field.AppendUints(buf, s.out.id, s.out.released, uint64(s.out.pause), s.droppedBefore)
@@ -68,6 +69,7 @@ func (s *settings) append(buf []byte) []byte {
 		buf = appendSpans(field.AppendUints(buf, uint64(len(s.barred))), s.barred...)
 		buf = appendSpans(field.AppendUints(buf, uint64(len(s.dropped))), s.dropped...)
 	}
+	buf = s.fenced.append(buf)
 	if s.shards != nil {
 		buf = s.shards.Append(buf)
 	}
@@ -100,9 +102,9 @@ func (s *settings) parse(b []byte) (err error) {
 		return nil
 	}
 	in := field.Read(b)
-	var more bool
+	var more, fenced bool
 	s.floor, s.index = in.Uint(), in.Int(kv.MaxShards)
-	in.Flags(&s.settled, &s.held, &more)
+	in.Flags(&s.settled, &s.held, &more, &fenced)
 	owned := in.Int(kv.Slots)
 	s.leaving, s.owned = readSpan(&in), readSpans(&in, owned)
 	if more {
@@ -111,6 +113,7 @@ func (s *settings) parse(b []byte) (err error) {
 		s.barred = readSpans(&in, in.Int(kv.Slots))
 		s.dropped = readSpans(&in, in.Int(kv.Slots))
 	}
+	s.fenced = readFences(&in, fenced)
 	if in.More() {
 		s.shards, err = kv.ReadMap(&in)
 	}
@@ -180,6 +183,7 @@ func (b *Batch) Configure(want kv.Settings) error {
 		b.saveGeneration()
 	}
 	s.floor = max(s.floor, want.Floor)
+	b.fence(want.Fence)
 	b.saveSettings()
 	return nil
 }
