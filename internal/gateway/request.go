@@ -80,6 +80,7 @@ type request struct {
 	namesVersion  bool // the response does
 	outcome       outcomeName
 	bodyStreamed  bool
+	bodyEnded     bool // all of a streamed body has been read
 	laterHop      bool // it follows a redirect under its key
 	continued     bool // the client has been sent 100 Continue
 	turnedAway    bool // its turn never came

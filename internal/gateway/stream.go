@@ -37,6 +37,7 @@ type stream struct {
 	owed     int64 // of that length, or -1
 	withheld []byte
 
+	chunked bool
 	// unframed is the connection of a body that ends where the connection does. Until the response is
 	// whole it is set to close with a reset, so that not even this process's death looks like the end.
 	unframed *net.TCPConn
@@ -101,6 +102,7 @@ func (c *client) Body() (io.Reader, func() http.Header) {
 		body = c.upload
 	}
 	return body, func() http.Header {
+		c.bodyEnded = true
 		dropOwnHeaders(c.r.Trailer)
 		return c.r.Trailer
 	}
@@ -154,6 +156,12 @@ func (c *client) Head(status int, header relay.Fields) error {
 		// If the handler leaves some of the body, net/http must not take it for a request.
 		c.w.Header().Set("Connection", "close")
 		_ = c.control().EnableFullDuplex()
+	}
+	// Node's fetch takes any end of a connection that said "close" for the end of its body. So endStream closes this one if it must.
+	// A proxy is still told, since it might otherwise send another client's request just then.
+	s.chunked = c.r.ProtoMajor == 1 && c.r.ProtoAtLeast(1, 1) && length < 0 && !headOnly
+	if s.chunked && !c.gateway.config.Proxies.trusts(withoutPort(c.r.RemoteAddr)) {
+		c.w.Header().Del("Connection")
 	}
 	deadline := c.deadline()
 	if s.protocol != plainHTTP {
@@ -238,12 +246,16 @@ func (c *client) StopReading() {
 		return
 	}
 	if c.r.ProtoMajor == 1 {
-		// Closing with bytes unread is a reset, which can overtake the response. A body over its limit
-		// is the one way to make net/http end the connection gently instead.
-		_, _ = http.MaxBytesReader(c.w, io.NopCloser(strings.NewReader("x")), 0).Read(make([]byte, 1))
-		c.w.Header().Set("Connection", "close")
+		c.closeAfterResponse()
 	}
 	_ = c.control().SetReadDeadline(time.Now())
+}
+
+// Closing with bytes unread is a reset, which can overtake the response. A body over its limit
+// is the one way to make net/http end the connection gently instead.
+func (c *client) closeAfterResponse() {
+	_, _ = http.MaxBytesReader(c.w, io.NopCloser(strings.NewReader("x")), 0).Read(make([]byte, 1))
+	c.w.Header().Set("Connection", "close")
 }
 
 // endStream finishes a response whose head has gone. Unless its protocol has
@@ -286,6 +298,9 @@ func (q *request) endStream(answer *relay.Answer, err error) {
 			s.endUnframed(http.NewResponseController(q.w).Flush())
 		}
 		q.setTrailer(answer.Trailer)
+		if s.chunked && q.bodyStreamed && !q.bodyEnded {
+			(*client)(q).closeAfterResponse()
+		}
 	}
 }
 

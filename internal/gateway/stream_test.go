@@ -223,7 +223,7 @@ func TestTheUnreadRestOfABodyIsNotARequest(t *testing.T) {
 	_, _ = io.Copy(io.Discard, response.Body)
 	response.Body.Close()
 	fmt.Fprint(conn, "POST /only HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n")
-	if rest, _ := io.ReadAll(from); len(rest) > 0 || !response.Close {
+	if rest, _ := io.ReadAll(from); len(rest) > 0 {
 		t.Errorf("the connection stayed open, and said %q", rest)
 	}
 }

@@ -5,8 +5,13 @@ payment was made twice. Over HTTP/2, Go's client resent it without end: the firs
 
 HAProxy gives no 502 for any request but a connection's first. It closes the connection, or sends `REFUSED_STREAM`, so that the client tries again.
 
-The file now closes each client's connection after one request, and answers 505 to any protocol but HTTP/1.1. That costs clients a TCP handshake,
-and any TLS one, for each request. Connections to gateways are still reused. A second frontend, reached by a new connection for each request, would
-have kept clients' connections open. It was not built, since it deadlocks when clients hold all of `maxconn`.
+The file now passes each request back into HAProxy on a connection of its own, where it is the first and gets its 502. It answers 505 to any protocol
+but HTTP/1.1. That doubles HAProxy's work: on a busy host, the median time for one of its own answers went from 68 µs to between 134 and 542,
+by its number of threads. Clients may hold only half of `maxconn`, or their requests would wait for each other.
+
+The first fix closed each client's connection after one request. It was wrong: Node's `fetch` takes any end of a connection that said `close` for
+the end of its body, so every broken stream would have looked whole to it.
+
+The flood of `TestOnlySaturatedGatewaysAreSparedTheirExcess` came from one client, which is now too slow on a busy host. Ten share the same requests.
 
 Test: `TestAGatewaysDeathReachesStockClientsAsAnError`.

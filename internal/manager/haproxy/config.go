@@ -16,7 +16,9 @@ import (
 const (
 	// everyGateway is the backend that checks the gateways' health, and takes the requests that no other does.
 	everyGateway = "placewell"
-	fullWeight   = 100
+	// loopBack is the shipped file's backend that leads to HAProxy itself.
+	loopBack   = "anew"
+	fullWeight = 100
 )
 
 // Nodes and programs supply the text that goes into the file, so none of it is written unless it has one of these forms.
@@ -77,7 +79,7 @@ func serversOf(list []admin.Gateway, weight func(admin.Gateway) float32) (server
 }
 
 // render returns the text that follows the marker. It begins inside the operator's frontend.
-func render(backends []backend) string {
+func render(backends []backend, healthFile string) string {
 	var text strings.Builder
 	for _, b := range backends[1:] {
 		// A route needs two machines, so that a refused request has somewhere else to go.
@@ -85,6 +87,7 @@ func render(backends []backend) string {
 		fmt.Fprintf(&text, "    use_backend %s if %s\n", everyGateway, b.condition)
 	}
 	fmt.Fprintf(&text, "\nbackend %s from gateways\n", everyGateway)
+	fmt.Fprintf(&text, "    load-server-state-from-file local\n    server-state-file-name '%s'\n", strings.ReplaceAll(healthFile, "'", `'\''`))
 	for _, s := range backends[0].servers {
 		fmt.Fprintf(&text, "%s\n", s.line())
 	}

@@ -11,6 +11,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -117,7 +118,11 @@ func (p Proxy) swapTail(tail string) (old string, _ error) {
 
 // reload puts the old backends back if HAProxy does not take the new ones, so that it can still restart.
 func (p Proxy) reload(ctx context.Context, backends []backend) error {
-	old, err := p.swapTail(render(backends))
+	healthFile, err := p.saveHealth(ctx)
+	if err != nil {
+		return err
+	}
+	old, err := p.swapTail(render(backends, healthFile))
 	if err != nil {
 		return err
 	}
@@ -132,6 +137,18 @@ func (p Proxy) reload(ctx context.Context, backends []backend) error {
 	return errors.Join(fmt.Errorf("HAProxy did not load %s; see its log", p.File), err)
 }
 
+// saveHealth writes down which gateways are down, since a new worker would send them requests until its first check.
+func (p Proxy) saveHealth(ctx context.Context) (path string, _ error) {
+	state, err := p.ask(ctx, "@1 show servers state "+everyGateway)
+	if err == nil {
+		path, err = filepath.Abs(p.File + ".state")
+	}
+	if err != nil {
+		return "", err
+	}
+	return path, os.WriteFile(path, []byte(state+"\n"), 0o600)
+}
+
 // weights returns the weight of each server that HAProxy has, by "backend/server".
 func (p Proxy) weights(ctx context.Context) (map[string]string, error) {
 	const backendColumn, serverColumn, weightColumn = 1, 3, 7
@@ -144,7 +161,7 @@ func (p Proxy) weights(ctx context.Context) (map[string]string, error) {
 	}
 	weights := map[string]string{}
 	for line := range strings.Lines(answer) {
-		if f := strings.Fields(line); len(f) > weightColumn && f[0] != "#" {
+		if f := strings.Fields(line); len(f) > weightColumn && f[0] != "#" && f[backendColumn] != loopBack {
 			weights[f[backendColumn]+"/"+f[serverColumn]] = f[weightColumn]
 		}
 	}

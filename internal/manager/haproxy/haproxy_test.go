@@ -10,8 +10,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -38,9 +40,10 @@ func start(t *testing.T) running {
 	dir := must.Have(os.MkdirTemp("", "ha"))(t) // a socket's path must be short
 	front := filepath.Join(dir, "front")
 	dial := func(context.Context, string, string) (net.Conn, error) { return net.Dial("unix", front) }
-	r := running{Proxy{filepath.Join(dir, "haproxy.cfg"), filepath.Join(dir, "master")}, t, &http.Client{Transport: &http.Transport{DialContext: dial}}}
+	r := running{Proxy{filepath.Join(dir, "haproxy.cfg"), filepath.Join(dir, "master")}, t, &http.Client{Transport: &http.Transport{DialContext: dial, MaxIdleConnsPerHost: 10}}}
 	text, _, _ := strings.Cut(string(must.Get(os.ReadFile("../../../deploy/haproxy.cfg"))), "    server gateway1")
-	must.Pass(t, os.WriteFile(r.File, []byte(strings.Replace(text, "10.0.0.100:80", front, 1)), 0o600))
+	text = strings.Replace(text, "    user haproxy\n    group haproxy\n", "", 1) // Only root can become another user.
+	must.Pass(t, os.WriteFile(r.File, []byte(strings.ReplaceAll(text, "10.0.0.100:80", front)), 0o600))
 	cmd := exec.Command(program, "-W", "-db", "-n", "200", "-S", r.Socket, "-f", r.File)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	must.Pass(t, cmd.Start())
@@ -170,7 +173,7 @@ func TestTakingAFileBackKeepsTheOperatorsEdit(t *testing.T) {
 
 func TestOnlySaturatedGatewaysAreSparedTheirExcess(t *testing.T) {
 	t.Parallel()
-	const requests = 500
+	const requests, clients = 500, 10
 	var reached [3]atomic.Int32
 	r, routes := start(t), []string{"/saturated", "/refusing", "/well"}
 	must.Have(r.Update(t.Context(), twoEach(t, routes, func(route int, w http.ResponseWriter) {
@@ -184,14 +187,45 @@ func TestOnlySaturatedGatewaysAreSparedTheirExcess(t *testing.T) {
 		}
 	})))(t)
 	must.Eventually(t, "most requests for saturated gateways end at HAProxy", func() bool {
-		for range requests {
-			for route, path := range routes {
-				response, text := r.send(http.MethodGet, "http://x"+path) //nolint:bodyclose // send has
-				if response.Header.Get("Placewell-Outcome") != "refused" || route > 0 && text != "" {
-					t.Fatalf("%s got %s: %s", path, response.Status, text)
+		var flood sync.WaitGroup
+		for range clients { // One alone is no flood on a busy host.
+			flood.Go(func() {
+				for range requests / clients {
+					for route, path := range routes {
+						response, text := r.send(http.MethodGet, "http://x"+path) //nolint:bodyclose // send has
+						if response.Header.Get("Placewell-Outcome") != "refused" || route > 0 && text != "" {
+							t.Errorf("%s got %s: %s", path, response.Status, text)
+							return
+						}
+					}
 				}
-			}
+			})
 		}
+		flood.Wait()
 		return reached[0].Swap(0) < requests/2
 	})
+}
+
+func TestAReloadSendsNothingToAGatewayThatIsDown(t *testing.T) {
+	t.Parallel()
+	var frozen atomic.Bool
+	sick := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if frozen.Load() && r.URL.Path == "/.placewell/health" {
+			<-t.Context().Done()
+		}
+		w.WriteHeader(http.StatusInternalServerError)
+	}))
+	t.Cleanup(sick.Close)
+	r, plan := start(t), twoEach(t, []string{"/a"}, sayRoute)
+	plan.List = append(plan.List, admin.Gateway{Machine: "sick", URL: sick.URL, Weights: []float32{0}})
+	must.Have(r.Update(t.Context(), plan))(t)
+	down := regexp.MustCompile(`(?m)^placewell,sick.*,DOWN,`)
+	isDown := func() bool { return down.MatchString(must.Have(r.ask(t.Context(), "@1 show stat"))(t)) }
+	must.Eventually(t, "HAProxy finds it down", isDown)
+	frozen.Store(true)
+	plan.List = plan.List[1:]
+	must.Have(r.Update(t.Context(), plan))(t)
+	if !isDown() {
+		t.Error("the new worker takes it for healthy")
+	}
 }
