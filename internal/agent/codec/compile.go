@@ -35,6 +35,8 @@ type compiler struct {
 	programs map[reflect.Type]*program
 	// plain prefers a type's structure to its methods, whatever pointers it hides.
 	plain bool
+	// within lists the types whose structure is being compiled for bothWays.
+	within []reflect.Type
 }
 
 func (c *compiler) program(t reflect.Type, path string) (*program, error) {
@@ -56,6 +58,9 @@ func (c *compiler) fill(p *program, path string) error {
 // it can, and else by its own methods for marshalling. One that hides a pointer may need either.
 func (c *compiler) emit(p *program, t reflect.Type, offset uintptr, path string) error {
 	custom := delegated(t)
+	if custom == nil && marshaller(t) == nil {
+		custom = c.bothWays(t)
+	}
 	if custom == nil {
 		if custom = marshaller(t); custom == nil {
 			return c.emitStructure(p, t, offset, path)

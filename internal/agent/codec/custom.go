@@ -76,11 +76,13 @@ type textValue interface {
 }
 
 // marshaller returns a custom that uses t's own methods, if it has any.
-func marshaller(t reflect.Type) *custom {
+func marshaller(t reflect.Type) *custom { return methodsOf(t, MarshalsWhole) }
+
+func methodsOf(t reflect.Type, has func(t, methods reflect.Type) bool) *custom {
 	switch {
-	case MarshalsWhole(t, reflect.TypeFor[binaryValue]()):
+	case has(t, reflect.TypeFor[binaryValue]()):
 		return byMethods(t, binaryValue.MarshalBinary, binaryValue.UnmarshalBinary)
-	case MarshalsWhole(t, reflect.TypeFor[textValue]()):
+	case has(t, reflect.TypeFor[textValue]()):
 		return byMethods(t, textValue.MarshalText, textValue.UnmarshalText)
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/placewell/placewell/internal/agent/codec"
 	"github.com/placewell/placewell/internal/base/outcome"
 )
 
@@ -58,6 +59,8 @@ func (n node) isUndeclared(d *declarations, target error) bool {
 		n.alarm(beyondLimit("errors.Is", target))
 	case l.Methods.Is && value == nil:
 		n.alarm(unaskedIs(l, target))
+	case l.Methods.Is && !flat && matchesByAddress(value, target):
+		n.alarm(missingSentinel(target))
 	}
 	for field := range b.fields {
 		if l.Methods.Is && field.link().mayHaveBeen(target) { // The method may have compared the field with target.
@@ -65,6 +68,27 @@ func (n node) isUndeclared(d *declarations, target error) bool {
 		}
 	}
 	return false
+}
+
+// matchesByAddress reports whether a copy's Is method would accept target if the two shared those pointers that lead to
+// equal values, as the original may have. It changes the copy.
+func matchesByAddress(copied, target error) (matches bool) {
+	const depth = 2 // The error itself, and its fields.
+	addressable := func(err error) reflect.Value {
+		v := reflect.New(reflect.TypeOf(err)).Elem()
+		v.Set(reflect.ValueOf(err))
+		return v
+	}
+	own := addressable(copied)
+	for _, ours := range codec.Pointers(own, depth) {
+		for _, theirs := range codec.Pointers(addressable(target), depth) {
+			if reflect.DeepEqual(ours.Interface(), theirs.Interface()) && !ours.Equal(theirs) {
+				ours.Set(theirs)
+				matches = true
+			}
+		}
+	}
+	return matches && own.Interface().(matcher).Is(target)
 }
 
 // mayHaveBeen reports whether the original had the type and text of a target that is not declared.

@@ -34,13 +34,28 @@ func Retryable(err error) bool {
 
 // Refused returns an error that matches ErrRefused. The format may use %w.
 func Refused(format string, args ...any) error {
-	return fmt.Errorf("%w: %w", ErrRefused, fmt.Errorf(format, args...))
+	return marked(ErrRefused, fmt.Errorf(format, args...))
 }
 
 // Unknown returns an error that matches ErrUnknown. The format may use %w.
 func Unknown(format string, args ...any) error {
-	return fmt.Errorf("%w: %w", ErrUnknown, fmt.Errorf(format, args...))
+	return marked(ErrUnknown, fmt.Errorf(format, args...))
 }
+
+func marked(mark, cause error) error {
+	err := fmt.Errorf("%w: %w", mark, cause)
+	if errors.Is(cause, context.DeadlineExceeded) {
+		return timeoutError{err}
+	}
+	return err
+}
+
+// A timeoutError satisfies os.IsTimeout and net.Error, which do not look along a chain.
+type timeoutError struct{ error }
+
+func (e timeoutError) Unwrap() error { return e.error }
+func (timeoutError) Timeout() bool   { return true }
+func (timeoutError) Temporary() bool { return false }
 
 // A Witness remembers that part of a request had an unknown outcome, whatever
 // the program then does with the error.
