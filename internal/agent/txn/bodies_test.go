@@ -9,6 +9,9 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/placewell/placewell"
+	"github.com/placewell/placewell/internal/agent/txn"
+	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/placewelltest"
 	"github.com/placewell/placewell/state"
 )
@@ -95,23 +98,47 @@ func TestNoDescendantOfABodyCanUseTheOuterContext(t *testing.T) {
 	})
 }
 
+// overlap has an older goroutine take a step with the outer context. Once that waits, the body runs.
+func overlap(outer context.Context, t *testing.T, older, body step) (olderErr, bodyErr error) {
+	t.Helper()
+	var result <-chan error
+	hand := startWorker()
+	bodyErr = state.Atomically(outer, func(ctx context.Context) error {
+		result = hand(func() error { return older(outer) })
+		must.Eventually(t, "the step waits for the body", txn.Of(ctx).IsAwaited)
+		return body(ctx)
+	})
+	return <-result, bodyErr
+}
+
+func eachKindOfWrite(key string) []step {
+	write := func(ctx context.Context) error { return add(ctx, key, 1) }
+	return []step{write, inNear(write), inFar(write), nested(write)}
+}
+
+func TestNoOlderGoroutineCanWriteWithTheOuterContextOfABodyThatFails(t *testing.T) {
+	inEachLayout(t, func(t *testing.T, p *placewelltest.Program) {
+		for _, write := range eachKindOfWrite("stray") {
+			part := func(outer context.Context) error {
+				refusal, err := overlap(outer, t, write, func(context.Context) error { return errOwn })
+				wantMistakeNamed(t, refusal, placewell.ErrRefused)
+				return err
+			}
+			for _, whole := range []step{part, inNear(part), nested(part)} {
+				wantError(t, whole(p.Context()), errOwn)
+			}
+		}
+		wantBalances(p.Context(), t, map[string]int{"stray": 0})
+	})
+}
+
 func TestOtherGoroutinesShareTheOuterContextWhileABodyRuns(t *testing.T) {
 	inEachLayout(t, func(t *testing.T, p *placewelltest.Program) {
-		write := func(ctx context.Context) error { return add(ctx, "beside", 1) }
-		part := func(shared context.Context) error {
-			begun, result := make(chan struct{}), make(chan error)
-			go func() {
-				<-begun
-				result <- errors.Join(write(shared), call(shared, near, write), call(shared, far, write), state.Atomically(shared, write))
-			}()
-			err := state.Atomically(shared, func(ctx context.Context) error {
-				begun <- struct{}{}
-				return call(ctx, far, write)
-			})
-			return errors.Join(err, <-result)
+		for _, write := range eachKindOfWrite("beside") {
+			part := func(shared context.Context) error { return errors.Join(overlap(shared, t, write, inFar(write))) }
+			wantError(t, inTurn(part, inNear(part), nested(part))(p.Context()), nil)
 		}
-		wantError(t, errors.Join(part(p.Context()), call(p.Context(), near, part), state.Atomically(p.Context(), part)), nil)
-		wantBalances(p.Context(), t, map[string]int{"beside": 15})
+		wantBalances(p.Context(), t, map[string]int{"beside": 24})
 	})
 }
 
