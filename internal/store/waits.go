@@ -33,8 +33,8 @@ type lockWaits struct {
 	// unblock is kv.Unblock.
 	unblock func(ctx context.Context, key kv.Key, waiters []kv.Txn) (aborted []kv.Txn)
 
-	// reserved has the times until which no transaction may lock a key. Only the loop of batches uses it.
-	reserved map[kv.Key]time.Time
+	// reserved has each key's latest reservation, until that is used or long over. Only the loop of batches uses it.
+	reserved map[kv.Key]reservation
 
 	count    atomic.Int64
 	watchers sync.WaitGroup
@@ -60,25 +60,40 @@ func (w *lockWaits) answer(j *job, b *shard.Batch) {
 	case r.Queue && reserved && j.answer.Status == kv.OK:
 		delete(w.reserved, r.Key)
 		wakesOthers = true
-	case r.Queue && !reserved && wakesOthers && j.answer.Status == kv.Lost:
-		w.reserve(&r.Write)
+	case r.Queue && !reserved && j.answer.Status == kv.Lost && w.reserved[r.Key].wasMissedBy(j):
+		w.reserve(j, min(2*w.reserved[r.Key].length, longestTurn))
+	case r.Queue && !reserved && j.answer.Status == kv.Lost && wakesOthers:
+		w.reserve(j, turnFor(&r.Write))
 	}
 	if wakesOthers {
 		b.Transacted, b.Freed = true, append(b.Freed, r.Key)
 	}
 }
 
+// A reservation is the turn of a client that has lost to the revision learned. No transaction may lock the key meanwhile.
+type reservation struct {
+	client, learned uint64
+	length          time.Duration
+	until           time.Time
+}
+
+// wasMissedBy reports whether j is the write for which the key was kept.
+func (r reservation) wasMissedBy(j *job) bool {
+	return r.length > 0 && r.client == j.rival() && r.learned == j.request.If
+}
+
 // reserve keeps a key for an update that has waited for a transaction, and lost to its write. Otherwise
 // the next transaction would lock the key before the update is back, and that would lose for ever.
-func (w *lockWaits) reserve(update *kv.Write) {
+// An update that comes back too late, as from a busy or distant machine, gets twice as long.
+func (w *lockWaits) reserve(update *job, length time.Duration) {
 	now := time.Now()
-	maps.DeleteFunc(w.reserved, func(_ kv.Key, until time.Time) bool { return until.Before(now) })
-	w.reserved[update.Key] = now.Add(turnFor(update))
+	maps.DeleteFunc(w.reserved, func(_ kv.Key, r reservation) bool { return now.Sub(r.until) > longestTurn })
+	w.reserved[update.request.Key] = reservation{update.rival(), update.answer.Revision, length, now.Add(length)}
 }
 
 func (w *lockWaits) isReserved(key kv.Key) bool {
-	until, reserved := w.reserved[key]
-	return reserved && time.Now().Before(until)
+	r, reserved := w.reserved[key]
+	return reserved && time.Now().Before(r.until)
 }
 
 // takeRead takes a read that has to wait, and reports whether j is one.

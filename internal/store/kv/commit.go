@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,48 +57,84 @@ func (t Txn) Deciding(d *Decision) (Write, Step) {
 	return d.write(t.Key()), step
 }
 
-// validate shows that there was one moment, after the last lock was taken, at which all the reads held.
+// absenceRounds is how often a commit checks its absent keys before it resorts to locking them.
+const absenceRounds = 4
+
+// validate shows that there was one moment, after the last write was made, at which all the reads held.
 //
 // A revision that is unchanged has held ever since it was read. An absence has not, since a record may
-// have come and gone. So the moment is that at which one absence is checked. The other
-// absent keys are locked before it, and everything else is checked after it.
+// have come and gone. So the moment is one at which all the absences held, and everything else is checked after it.
 func (t Txn) validate(ctx context.Context, s Store, d *Decision) error {
 	if count := len(d.Keys) + len(d.Reads) + len(d.Writes); count > MaxTxnKeys {
 		return fmt.Errorf("%w: a transaction with %d reads and writes is over the limit of %d", ErrInvalid, count, MaxTxnKeys)
 	}
-	var first, toLock, rest []Read
+	var absent, rest []Read
 	for _, r := range d.Reads {
-		switch {
-		case r.Mark != 0 || r.Key.IsCounter() || slices.Contains(d.Keys, r.Key):
+		if r.Mark != 0 || r.Key.IsCounter() || slices.Contains(d.Keys, r.Key) {
 			rest = append(rest, r)
-		case first == nil || first[0] == r:
-			first = []Read{r}
-		default:
-			toLock, rest = append(toLock, r), append(rest, r)
-			d.Keys = append(slices.Clip(d.Keys), r.Key)
+		} else if !slices.Contains(absent, r) {
+			absent = append(absent, r)
 		}
 	}
-	if err := t.stepAll(ctx, s, d.Writer, StepLock, toLock); err != nil {
-		return err
+	coincided, err := t.watchAbsences(ctx, s, absent)
+	if err == nil && !coincided {
+		err = t.lockAbsences(ctx, s, d, absent)
 	}
-	if err := t.stepAll(ctx, s, Writer{}, StepCheck, first); err != nil {
-		return err
+	if err == nil {
+		_, err = t.checkAll(ctx, s, rest)
 	}
-	return t.stepAll(ctx, s, Writer{}, StepCheck, rest)
+	return err
 }
 
-// stepAll takes a step for each of the reads, all at once.
-func (t Txn) stepAll(ctx context.Context, s Store, by Writer, kind StepKind, reads []Read) error {
-	if len(reads) == 0 {
-		return nil
+// watchAbsences reports whether the keys were all absent between two rounds of checks, as equal proofs show.
+// A proof also changes when some other keys are deleted, and a shard in the format of v0.7.0 gives none.
+func (t Txn) watchAbsences(ctx context.Context, s Store, absent []Read) (coincided bool, _ error) {
+	var before []string
+	for range absenceRounds {
+		proofs, err := t.checkAll(ctx, s, absent)
+		switch {
+		case err != nil:
+			return false, err
+		case len(absent) <= 1, slices.Equal(proofs, before):
+			return true, nil
+		case slices.Contains(proofs, ""):
+			return false, nil
+		}
+		before = proofs
 	}
+	return false, nil
+}
+
+// lockAbsences locks all the keys but one, and then checks that one. Every commit takes the locks in the same order, so readers cannot deadlock.
+func (t Txn) lockAbsences(ctx context.Context, s Store, d *Decision, absent []Read) error {
+	slices.SortFunc(absent, func(a, b Read) int {
+		return cmp.Or(cmp.Compare(a.Key.Space, b.Key.Space), cmp.Compare(a.Key.Name, b.Key.Name))
+	})
+	for _, r := range absent[1:] {
+		d.Keys = append(slices.Clip(d.Keys), r.Key)
+		if record, err := t.Lock(ctx, s, d.Writer, r.Key); err != nil || record.Revision != 0 {
+			return cmp.Or(err, ErrConflict)
+		}
+	}
+	_, err := t.checkAll(ctx, s, absent[:1])
+	return err
+}
+
+// checkAll checks the reads, all at once. It returns the shards' proofs of the absences.
+func (t Txn) checkAll(ctx context.Context, s Store, reads []Read) (proofs []string, _ error) {
+	if len(reads) == 0 {
+		return nil, nil
+	}
+	proofs = make([]string, len(reads))
 	var group errgroup.Group
-	for _, r := range reads {
+	for i, r := range reads {
 		group.Go(func() error {
-			return conflictIfLost(s.Step(ctx, by.write(r.Key), Step{Kind: kind, Txn: t, Number: r.Mark}))
+			answer, err := s.Step(ctx, Write{Key: r.Key}, Step{Kind: StepCheck, Txn: t, Number: r.Mark})
+			proofs[i] = string(answer.Value)
+			return conflictIfLost(answer, err)
 		})
 	}
-	return group.Wait()
+	return proofs, group.Wait()
 }
 
 func conflictIfLost(answer Answer, err error) error {

@@ -35,7 +35,7 @@ func (t Txn) Take(ctx context.Context, s Store, by Writer, key Key, amount int64
 	return false, Read{key, in.Uint()}, nil
 }
 
-// Give locks a counter, and adds an amount if t commits. It never waits. The zero Txn adds at once.
+// Give locks a counter, and adds an amount if t commits. It waits only for a deletion. The zero Txn adds at once.
 func (t Txn) Give(ctx context.Context, s Store, by Writer, key Key, amount int64) error {
 	_, err := s.Step(ctx, by.write(key), Step{Kind: StepGive, Txn: t, Number: uint64(amount)})
 	return err
@@ -49,7 +49,8 @@ func (t Txn) Count(ctx context.Context, s Store, key Key) (least, most int64, _ 
 	return int64(in.Uint()), int64(in.Uint()), err
 }
 
-// DeleteCounter sets a counter to 0 and frees its row, outside any transaction. It waits until the counter has no holds.
+// DeleteCounter sets a counter to 0 and frees its row, outside any transaction. It waits until the counter has no holds,
+// and meanwhile so does each transaction that has none yet.
 func DeleteCounter(ctx context.Context, s Store, by Writer, key Key) error {
 	w := by.write(key)
 	w.Delete = true

@@ -11,6 +11,13 @@ import (
 // must not fall while a transaction that has found it short can still commit.
 const deletedCounterLife = 10 * time.Minute
 
+const (
+	// A deletion that waits keeps new holds off its counter for closedFor, and renews that for as long as it asks.
+	closedFor = time.Second
+	// closedFormat is the first in which a counter can say so.
+	closedFormat = 4
+)
+
 // A counter is the value of a record in a space of counters. It keeps the sums of its holds, so a
 // take costs the same however many are open.
 type counter struct {
@@ -18,15 +25,20 @@ type counter struct {
 	quantity int64
 	// taken and given are the sums of the holds.
 	taken, given int64
-	// everGiven is the sum, modulo 2^64, of all the gives that were ever made, whatever became of them.
-	// The most that the counter can be rises by no more than this does.
+	// everGiven is the sum, modulo 2^64, of all the gives that were ever made, whatever became of them,
+	// less what their own transactions took back. The most that the counter can be rises by no more than this does.
 	everGiven uint64
+	// closedUntil is when it takes new holds again, unless it is deleted first.
+	closedUntil kv.Instant
 }
 
 func (v *View) counter(key string) (c counter) {
 	if s := v.stored(key); s.revision != 0 {
 		in := field.Read(s.value)
-		c = counter{int64(in.Uint()), int64(in.Uint()), int64(in.Uint()), in.Uint()}
+		c = counter{int64(in.Uint()), int64(in.Uint()), int64(in.Uint()), in.Uint(), 0}
+		if in.More() {
+			c.closedUntil = kv.Instant(in.Uint())
+		}
 		v.check(key, in.End())
 	}
 	return c
@@ -34,7 +46,11 @@ func (v *View) counter(key string) (c counter) {
 
 // record encodes c. kv.Bounds reads it too.
 func (c counter) record() kv.Record {
-	return kv.Record{Revision: 1, Value: field.AppendUints(make([]byte, 0, 40), uint64(c.quantity), uint64(c.taken), uint64(c.given), c.everGiven)}
+	value := field.AppendUints(make([]byte, 0, 40), uint64(c.quantity), uint64(c.taken), uint64(c.given), c.everGiven)
+	if c.closedUntil != 0 {
+		value = field.AppendUints(value, uint64(c.closedUntil))
+	}
+	return kv.Record{Revision: 1, Value: value}
 }
 
 func (b *Batch) saveCounter(key string, c counter) {
@@ -43,15 +59,29 @@ func (b *Batch) saveCounter(key string, c counter) {
 
 // deleteCounter answers a kv.StepTake that deletes, once the counter has no holds.
 func (b *Batch) deleteCounter(k kv.Key) kv.Answer {
+	key := recordKey(k)
 	if b.hasLocks(k) {
+		b.closeCounter(key)
 		return kv.Answer{Status: kv.Blocked}
 	}
-	key := recordKey(k)
 	if old := b.stored(key); old.revision != 0 {
 		emptied := counter{everGiven: b.counter(key).everGiven}
 		b.put(key, old, emptied.record(), kv.Expiry{DeleteAfter: deletedCounterLife})
 	}
 	return kv.Answer{}
+}
+
+func (b *Batch) closeCounter(key string) {
+	c, now := b.counter(key), b.head.instant.Time()
+	if b.head.format >= closedFormat && c.closedUntil < kv.InstantOf(now.Add(closedFor/2)) {
+		c.closedUntil = kv.InstantOf(now.Add(closedFor))
+		b.saveCounter(key, c)
+	}
+}
+
+// isClosed ignores a time that is too far ahead, since the row may come from a shard with another clock.
+func (v *View) isClosed(c counter) bool {
+	return v.head.instant < c.closedUntil && c.closedUntil <= kv.InstantOf(v.head.instant.Time().Add(closedFor))
 }
 
 // bounds returns the least and the most that c can become, if the hold own is applied.
@@ -80,6 +110,8 @@ func (b *Batch) takeOrGive(k kv.Key, step *kv.Step) kv.Answer {
 	switch least, most := c.bounds(own); {
 	case b.full:
 		return kv.Answer{Status: kv.Full}
+	case step.Txn.ID != 0 && own.txn.ID == 0 && b.isClosed(c):
+		return kv.Answer{Status: kv.Blocked}
 	case step.Kind == kv.StepGive && c.quantity+c.given+amount > kv.MaxQuantity:
 		return kv.Answer{Status: kv.Overflow}
 	case step.Kind == kv.StepGive:
@@ -99,13 +131,24 @@ func (b *Batch) takeOrGive(k kv.Key, step *kv.Step) kv.Answer {
 	if step.Txn.ID == 0 {
 		c.quantity += given - taken
 		b.Freed = append(b.Freed, k)
-	} else if amount > 0 { // A hold of nothing would not show in the sums.
+	} else if amount > 0 {
+		// A take is paid first from its transaction's gives. A give does not undo a take, which must still be covered at the commit.
+		back := min(taken, own.given)
+		taken, given, c.everGiven = taken-back, given-back, c.everGiven-uint64(back)
 		c.taken, c.given = c.taken+taken, c.given+given
-		own = lock{txn: step.Txn, taken: own.taken + taken, given: own.given + given}
-		b.set(holdKey, own.encode())
+		b.saveHold(holdKey, lock{txn: step.Txn, taken: own.taken + taken, given: own.given + given})
 	}
 	b.saveCounter(key, c)
 	return kv.Answer{}
+}
+
+// saveHold keeps no hold of nothing, since that would not show in its counter's sums.
+func (b *Batch) saveHold(key string, hold lock) {
+	if hold.taken == 0 && hold.given == 0 {
+		b.set(key, nil)
+	} else {
+		b.set(key, hold.encode())
+	}
 }
 
 func (b *Batch) resolveHold(key string, hold lock, fate kv.Fate) {

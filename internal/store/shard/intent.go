@@ -73,9 +73,10 @@ func (v *View) seenBy(t kv.Txn, k kv.Key) (stored, kv.Status) {
 }
 
 // stillHolds reports whether a record has the revision that t read, and can have been changed by nobody else.
+// A transaction that has only locked the record has not changed it. If it does so later, it comes after t.
 func (v *View) stillHolds(t kv.Txn, k kv.Key, revision uint64) bool {
 	s := v.stored(recordKey(k))
-	return v.visible(s).Revision == revision && (s.intent == nil || s.owner().ID == t.ID)
+	return v.visible(s).Revision == revision && (s.intent == nil || s.owner().ID == t.ID || v.lock(lockKey(k, s.owner())).next == nil)
 }
 
 // intend answers kv.StepLock and kv.StepSwap.

@@ -32,6 +32,9 @@ func (v *View) fetchForSteps(requests []*kv.Request) {
 		} else if len(step.Locks) == 0 {
 			addLock(step.Txn, r.Key)
 		}
+		if step.Kind == kv.StepCheck && step.Number == 0 {
+			keys = append(keys, stampKey(r.Key.Slot()))
+		}
 		for i := range step.Riders {
 			addLock(step.Txn, step.Riders[i].Key)
 		}
@@ -74,6 +77,8 @@ func (v *View) readStep(k kv.Key, step *kv.Step) (answer kv.Answer) {
 		answer.Value = kv.AppendLocks(nil, v.locksOn(k))
 	case k.IsCounter() && !v.stillShort(t, k, step.Number), !k.IsCounter() && !v.stillHolds(t, k, step.Number):
 		answer.Status = kv.Lost
+	case step.Number == 0:
+		answer.Value = v.absenceProof(k)
 	}
 	return answer
 }

@@ -25,10 +25,17 @@ func keepPutting(ctx context.Context, s kv.Store, key kv.Key, random *rand.Rand)
 }
 
 // Transactions always queue for the record, so each that gets it would spoil the update's next try.
-// A turn lasts 25 ms, and only in simulated time is the update sure to be back by then.
-func TestAnUpdateGetsItsTurnAmongTransactions(t *testing.T) {
+// An update takes two tries, and one more for each that loses between two locks, since that earns no turn.
+func TestAnUpdateGetsItsTurnAmongTransactions(t *testing.T) { updateAmongTransactions(t, 0, 20, 4) }
+
+// Its turns of 25, 50 and 100 ms lapse.
+func TestASlowUpdateGetsItsTurnAmongTransactions(t *testing.T) {
+	updateAmongTransactions(t, 150*time.Millisecond, 4, 4+3)
+}
+
+func updateAmongTransactions(t *testing.T, betweenTries time.Duration, updates, triesEach int) {
 	synctest.Test(t, func(t *testing.T) {
-		const rivals, updates = 64, 20
+		const rivals = 64
 		w := newStore(t, 1, nearby)
 		w.newGeneration()
 		s, updater, key := w.txnClient("rivals"), w.txnClient("updater"), kv.Key{Space: "contended"}
@@ -40,13 +47,13 @@ func TestAnUpdateGetsItsTurnAmongTransactions(t *testing.T) {
 			crowd.Go(func() { keepPutting(ctx, s, key, rand.New(rand.NewPCG(rival, 0))) })
 		}
 		time.Sleep(time.Second)
-		// An update takes two tries, and one more for each that loses between two locks, since that earns no turn.
 		tries := 0
 		for wins := range updates {
 			for known, won := (kv.Record{Revision: 1}), false; !won; tries++ {
-				if tries == 4*updates {
+				if tries == triesEach*updates {
 					t.Fatalf("only %d updates have won in %d tries", wins, tries)
 				}
+				time.Sleep(betweenTries)
 				var err error
 				known, won, err = updater.Swap(ctx, kv.Write{Key: key, If: known.Revision, Value: []byte("updated"), Queue: true})
 				must.Pass(t, err)
