@@ -18,7 +18,6 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/placewell/placewell/internal/base/metrics"
 	"github.com/placewell/placewell/internal/replica"
@@ -111,7 +110,7 @@ func Run(ctx context.Context, config Config) error {
 		reads: make(queue, maxQueued), writes: make(queue, maxQueued), giving: make(chan struct{}, 1),
 	}
 	s.keyTurns = keyTurns{submit: s.writes.add, lines: map[kv.Key]*turnQueue{}}
-	s.lockWaits = lockWaits{submit: s.writes.add, unblock: s.unblock, queues: map[kv.Key][]*job{}, reserved: map[kv.Key]time.Time{}}
+	s.lockWaits = lockWaits{submit: s.writes.add, unblock: s.unblock, queues: map[kv.Key][]*job{}, reserved: map[kv.Key]reservation{}}
 	s.resolver.due = make(chan struct{}, 1)
 	s.backups.cluster, s.backups.vacate = config.Credential.Cluster(), config.Vacate
 	s.history.dir = dir

@@ -80,6 +80,9 @@ func (b *Batch) Room() bool {
 }
 
 func (b *Batch) set(key string, value []byte) {
+	if value == nil {
+		b.stampDeletion(key)
+	}
 	old, known := b.rows[key]
 	b.rows[key], b.changed = value, append(b.changed, engine.Row{Key: key, Value: value, New: known && old == nil})
 	b.size += len(key) + len(value) + 8

@@ -9,6 +9,7 @@
 //	b                    how far the continuous backup has come
 //	c                    settings: map, floor and owned slots
 //	d id                 the key of a record that changed while it was being moved
+//	g number             a stamp: the revision counter at the latest deletion in some slots
 //	h                    head: format, revision counter, time, instant, progress of expiry
 //	l                    generation: its number, and whether the shard has stopped
 //	m                    the managers' seal
