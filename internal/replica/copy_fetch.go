@@ -82,16 +82,24 @@ func (g *Group) takeCopy(ctx context.Context, in invitation, e consensus.Envelop
 	installed, err := g.offer(e, at, func() error { return g.db.InstallIncoming(listing) })
 	if installed {
 		g.hasIncoming.Store(false)
-		ctx, cancel := context.WithTimeout(ctx, linkTimeout)
-		defer cancel()
-		_, _ = opEndCopy.Call(ctx, conn, copyRequest{ID: listing.ID}) // Otherwise the source drops it once it is idle.
+		releaseCopy(ctx, conn, listing)
 	}
 	return err
+}
+
+// releaseCopy tells the source that its files are no longer needed.
+func releaseCopy(ctx context.Context, conn *rpc.Conn, listing statedb.Listing) {
+	ctx, cancel := context.WithTimeout(ctx, linkTimeout)
+	defer cancel()
+	_, _ = opEndCopy.Call(ctx, conn, copyRequest{ID: listing.ID}) // Otherwise the source drops it once it is idle.
 }
 
 // openCopy returns a connection to the source of the copy that was begun, if that still has it.
 // Otherwise it begins a new copy from the leader.
 func (g *Group) openCopy(ctx context.Context, leader string, begun statedb.Listing) (*rpc.Conn, statedb.Listing, error) {
+	if short := g.shortageWithin(retryRoomAfter); short != nil {
+		return nil, begun, short
+	}
 	if begun.ID != "" {
 		conn, listing, err := g.askForCopy(ctx, begun.Source, begun.ID)
 		switch {
@@ -131,6 +139,18 @@ func (g *Group) askForCopy(ctx context.Context, source, id string) (*rpc.Conn, s
 }
 
 func (g *Group) fetchFiles(ctx context.Context, conn *rpc.Conn, listing statedb.Listing) error {
+	err := g.fetchWhileRoom(ctx, conn, listing)
+	if _, short := errors.AsType[*shortage](err); short {
+		return errors.Join(err, g.decline(ctx, conn, listing))
+	}
+	return err
+}
+
+func (g *Group) fetchWhileRoom(ctx context.Context, conn *rpc.Conn, listing statedb.Listing) error {
+	checkRoom := g.roomFor(listing)
+	if err := checkRoom(); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	silence := time.AfterFunc(copyTimeout, func() { cancel(errSilentSource) })
@@ -148,7 +168,7 @@ func (g *Group) fetchFiles(ctx context.Context, conn *rpc.Conn, listing statedb.
 				return err
 			}
 			defer stream.Close()
-			_, err = io.CopyBuffer(progressWriter{w, progressed}, stream, make([]byte, sendSize))
+			_, err = io.CopyBuffer(checkedWriter{progressWriter{w, progressed}, checkRoom}, stream, make([]byte, sendSize))
 			return err
 		}
 		fetching.Go(func() error {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/replica/consensus"
+	"github.com/placewell/placewell/internal/replica/diskwatch"
 	"github.com/placewell/placewell/internal/replica/statedb"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -96,11 +97,7 @@ func (g *Group) listCopy(_ context.Context, r copyRequest) (listing statedb.List
 		return listing, nil
 	}
 	err = g.use(func() error {
-		before, _ := g.Status()
-		if err := g.storeHeld(); err != nil {
-			return err
-		}
-		files, err := g.db.Export(g.ctx)
+		files, before, err := g.export()
 		if err != nil {
 			return err
 		}
@@ -118,6 +115,25 @@ func (g *Group) listCopy(_ context.Context, r copyRequest) (listing statedb.List
 		return nil
 	})
 	return listing, err
+}
+
+// export sets the state's files aside, and returns a status from before that. A replica that cannot
+// give a whole copy has a failing disk: it gives way, so that an empty member can get one from another.
+func (g *Group) export() (files statedb.FileSet, before Status, err error) {
+	before, _ = g.Status()
+	if err := g.storeHeld(); err != nil {
+		return files, before, err
+	}
+	if files, err = g.db.Export(g.ctx); err == nil {
+		err = g.db.CheckExport(files, before.Applied)
+	}
+	if err == nil {
+		return files, before, nil
+	}
+	if g.ctx.Err() == nil && !diskwatch.Exhausted(err) {
+		g.health.noteFailedRead(fmt.Errorf("%w: %w", statedb.ErrDamaged, err))
+	}
+	return files, before, errors.Join(err, g.db.Unexport(files))
 }
 
 func (g *Group) exportFor(r copyRequest) *export {

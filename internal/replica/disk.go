@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/replica/consensus"
@@ -121,13 +122,16 @@ func (g *Group) nearlyFull() bool { return g.freeBelow(1) }
 // freeBelow reports whether the disk has less free than some multiple of its reserve.
 func (g *Group) freeBelow(reserves uint64) bool {
 	usage, err := g.fs.GetDiskUsage(g.config.Dir)
-	return g.fs.Waiting() || err == nil && usage.AvailBytes < reserves*min(spaceReserve, usage.TotalBytes/10)
+	return g.fs.Waiting() || err == nil && usage.AvailBytes < reserves*reserveOf(usage)
 }
+
+func reserveOf(usage vfs.DiskUsage) uint64 { return min(spaceReserve, usage.TotalBytes/10) }
 
 // runHousekeeping watches free space, and tells the operator of changes.
 func (g *Group) runHousekeeping() error {
 	var reported Status
 	for sleep.For(g.ctx, housekeeping) {
+		g.reviewShortage()
 		full := g.nearlyFull()
 		_ = g.with(func(c *consensus.Core) { c.SetFull(full) })
 

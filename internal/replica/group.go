@@ -52,6 +52,7 @@ type Group struct {
 	copying     chan struct{} // holds a value while a copy of the state arrives
 	hasIncoming atomic.Bool   // part of a copy may be on disk
 	fetched     atomic.Uint64 // bytes of copies
+	shortage    atomic.Pointer[shortage]
 	exports     exports
 	tail        tail
 
@@ -111,6 +112,12 @@ func (g *Group) load() (stored consensus.Stored, err error) {
 	if err := g.fs.MkdirAll(path("log"), 0o700); err != nil {
 		return stored, err
 	}
+	// Opening the state takes room, which a part of a copy may be holding.
+	if g.nearlyFull() {
+		if err := statedb.DiscardIncomingIn(g.fs, c.Dir); err != nil {
+			return stored, err
+		}
+	}
 	// Pebble locks its directory, and syncs those above it.
 	g.db, stored.Checkpoint, err = statedb.Open(statedb.Options{
 		FS: g.fs, Dir: c.Dir,
@@ -131,6 +138,9 @@ func (g *Group) load() (stored consensus.Stored, err error) {
 		stored.Entries, stored.Hard.Commit = nil, 0
 		err = g.log.Append(wal.Record{Reset: true, Hard: stored.Hard})
 	}
+	if stored.Checkpoint.Index == 0 {
+		stored.Hard = consensus.Hard{} // Its term may be another group's, and would pass for a recovery in the next.
+	}
 	return stored, errors.Join(err, wal.SyncDir(g.fs, c.Dir), wal.SyncDir(g.fs, g.fs.PathDir(c.Dir)), g.machine.Restore(g.db.DB))
 }
 
@@ -144,6 +154,12 @@ func (g *Group) newCore(stored consensus.Stored) *consensus.Core {
 		Pipeline: cmp.Or(g.config.pipeline, defaultPipeline), PacedProposals: g.config.PacedProposals,
 		DeferAppends: g.config.DeferAppends, QuickFailover: g.config.QuickFailover,
 	}, stored)
+}
+
+// leaveSeat makes a replica that holds nothing start again, in no group. The caller holds mu.
+func (g *Group) leaveSeat() {
+	g.core = g.newCore(consensus.Stored{})
+	g.releases = map[string]release.Number{g.config.Address: release.Current}
 }
 
 // with gives input to the core, and starts the work that follows from it. It
@@ -215,7 +231,11 @@ func (g *Group) runTicker() error {
 			if len(g.copying) > 0 {
 				c.Copying()
 			}
-			c.Tick()
+			if c.Forsaken() {
+				g.leaveSeat()
+			} else {
+				c.Tick()
+			}
 		})
 	}
 	return nil

@@ -116,6 +116,9 @@ func (g *Group) dial(address string) (*rpc.Conn, error) {
 	ctx, cancel := context.WithTimeout(g.ctx, linkTimeout)
 	defer cancel()
 	status, _ := g.Status()
+	if status.Unclaimed() {
+		status.Group = 0 // It may fetch a copy from any group.
+	}
 	// Followers dial each other only in an election, which must not wait for a name server.
 	go g.config.Dialer.LookUp(g.ctx, addresses(status.Members)...)
 	return g.config.Dialer.Dial(ctx, address, rpc.Target{
@@ -188,11 +191,7 @@ func (g *Group) receive(ctx context.Context, from string, runs release.Number) (
 				noted = true
 			}
 			if err == nil {
-				err = g.with(func(c *consensus.Core) {
-					if !g.founding {
-						c.Receive(e)
-					}
-				})
+				err = g.with(func(*consensus.Core) { g.deliver(e) })
 			}
 		}
 		if err == nil && arrived.Len() > directSize {
@@ -200,4 +199,15 @@ func (g *Group) receive(ctx context.Context, from string, runs release.Number) (
 		}
 		return err
 	})
+}
+
+// deliver gives the core an envelope. The caller holds mu.
+func (g *Group) deliver(e consensus.Envelope) {
+	if g.founding {
+		return
+	}
+	if g.core.ClaimedBy(e) {
+		g.leaveSeat()
+	}
+	g.core.Receive(e)
 }

@@ -131,21 +131,24 @@ func (o Operator) leader(ctx context.Context) (Status, error) {
 // AwaitHealthy waits for a leader, and for the given members to be healthy.
 // Call it between the restarts of two members, or the group may lose its majority.
 func (o Operator) AwaitHealthy(ctx context.Context, addresses ...string) error {
-	return retry(ctx, func() error {
-		// The leader alone will not do: it may remember a former incarnation.
-		for _, s := range (Operator{o.Dialer, o.Role, addresses}).Statuses(ctx) {
-			if !s.Healthy() {
-				return outcome.Refused("%s is not healthy: %s", s.Address, s.Waiting)
-			}
+	return retry(ctx, func() error { return o.checkHealth(ctx, addresses, "") })
+}
+
+// checkHealth refuses unless there is a leader, and each of the members is healthy or is waiting only for what is excused.
+func (o Operator) checkHealth(ctx context.Context, addresses []string, excused string) error {
+	// The leader alone will not do: it may remember a former incarnation.
+	for _, s := range (Operator{o.Dialer, o.Role, addresses}).Statuses(ctx) {
+		if !s.Healthy() && s.Waiting != excused {
+			return outcome.Refused("%s is not healthy: %s", s.Address, s.Waiting)
 		}
-		leader, err := o.leader(ctx)
-		for _, m := range leader.Members {
-			if (!m.Trusted || m.Waiting != "") && slices.Contains(addresses, m.Address) {
-				return outcome.Refused("%s has not caught up", m.Address)
-			}
+	}
+	leader, err := o.leader(ctx)
+	for _, m := range leader.Members {
+		if (!m.Trusted || m.Waiting != "" && m.Waiting != excused) && slices.Contains(addresses, m.Address) {
+			return outcome.Refused("%s has not caught up", m.Address)
 		}
-		return err
-	})
+	}
+	return err
 }
 
 // Bootstrap founds a group. Every member must be running and empty, with the

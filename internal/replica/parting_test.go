@@ -44,3 +44,18 @@ func TestADiskFromACleanStopCountsOnce(t *testing.T) {
 	c.start(down)
 	c.expect(20)
 }
+
+func TestASecondCleanStopBeforeTheFirstOnesTokenIsHonoured(t *testing.T) {
+	t.Parallel()
+	c := newGroup(t, 3, nil)
+	followers := c.others(c.leader())
+	c.crash(followers[0])
+	c.write(0, 10)
+	for range 2 {
+		c.stop(followers[1])
+		c.start(followers[1])
+		// The leader logs its admission as soon as it hears of it.
+		c.await("a leader", func() bool { return followers[1].status().Leader != "" })
+	}
+	c.write(10, 20)
+}

@@ -20,6 +20,9 @@ func (g *Group) noteRetired(address string, runs release.Number) {
 func (g *Group) status() Status {
 	s := g.core.Status()
 	s.Release, s.Fetched = release.Current, g.fetched.Load()
+	if short := g.shortageWithin(shortageLasts); short != nil && !s.Healthy() {
+		s.Full, s.Waiting = true, short.Error()
+	}
 	for i, m := range s.Members {
 		n, heard := g.releases[m.Address]
 		if !heard {
@@ -34,7 +37,7 @@ func (g *Group) status() Status {
 		for _, address := range g.heard() {
 			if !slices.Contains(g.config.Members, address) {
 				s.Waiting += fmt.Sprintf("; it has heard from %s, which it was not started with: "+
-					"if that one was replaced, stop it for good, and start this one empty again", address)
+					"if that one was replaced, stop it for good", address)
 			}
 		}
 	}

@@ -18,14 +18,28 @@ type replacement struct {
 }
 
 // Replace moves a member's seat to an empty replica at another address, and
-// waits until that is healthy. The old member may be dead or alive. It is safe
+// waits until that has caught up. The old member may be dead or alive. It is safe
 // to repeat, and a repeat goes on with the copy that was begun.
 func (o Operator) Replace(ctx context.Context, from, to string) error {
 	if err := retry(ctx, func() error { return o.tryReplace(ctx, from, to) }); err != nil {
 		return err
 	}
 	o.Members = append(slices.DeleteFunc(slices.Clone(o.Members), func(a string) bool { return a == from }), to)
-	return o.AwaitHealthy(ctx, to)
+	return retry(ctx, func() error {
+		if err := checkRoomOf(o.describe(ctx, to).Status); err != nil {
+			return err
+		}
+		// A group whose other disks are full cannot commit until a second member has been replaced.
+		return o.checkHealth(ctx, []string{to}, consensus.CannotCommit)
+	})
+}
+
+// checkRoomOf fails for a replica that cannot take the copy which it needs.
+func checkRoomOf(s Status) error {
+	if s.Full && s.Applied == 0 {
+		return fmt.Errorf("%s lacks room for the state; make room on its disk, or choose another server (%s)", s.Address, s.Waiting)
+	}
+	return nil
 }
 
 func (o Operator) tryReplace(ctx context.Context, from, to string) error {
@@ -42,10 +56,13 @@ func (o Operator) tryReplace(ctx context.Context, from, to string) error {
 	switch {
 	case fresh.Unreachable:
 		return outcome.Refused("%s must be running, and gave %s", to, fresh.Waiting)
-	case fresh.Bootstrapped:
+	case !fresh.Vacant():
 		return fmt.Errorf("%s is not empty", to)
 	case fresh.Address != to:
 		return fmt.Errorf("the server at %s calls itself %s; give that address, or start it with another --advertise", to, fresh.Address)
+	}
+	if err := checkRoomOf(fresh); err != nil {
+		return err
 	}
 	// A member that answers keeps its seat until its successor has the files, so that the group is not one short meanwhile.
 	// It need not be healthy, which no member is for a moment after an election.
@@ -55,7 +72,7 @@ func (o Operator) tryReplace(ctx context.Context, from, to string) error {
 			return err
 		}
 		// It stayed free for other groups during the copy, so one may have taken it.
-		if now := o.describe(ctx, to).Status; now.Bootstrapped || now.Incarnation != fresh.Incarnation {
+		if now := o.describe(ctx, to).Status; !now.Vacant() || now.Incarnation != fresh.Incarnation {
 			return outcome.Refused("%s has changed during its copy", to)
 		}
 	}
@@ -91,7 +108,7 @@ type copySource struct {
 // copyAhead fetches a copy, and leaves it for an invitation. The replica stays empty, so it may yet be put to another use.
 func (g *Group) copyAhead(ctx context.Context, leader copySource) (struct{}, error) {
 	return struct{}{}, g.whileCopying(ctx, func(ctx context.Context) error {
-		if status, _ := g.Status(); status.Bootstrapped {
+		if status, _ := g.Status(); !status.Vacant() {
 			return errors.New("it is not empty")
 		}
 		begun := g.db.Incoming()

@@ -64,7 +64,7 @@ const restoreGap = 1 << 40
 func (g *Group) serve() {
 	g.config.Server.SetName(g.config.Address)
 	g.config.Server.Handle(memberService, []pki.Role{g.config.Role}, func(_ context.Context, peer rpc.Peer) rpc.Handler {
-		if status, _ := g.Status(); status.Bootstrapped && peer.Group != 0 && peer.Group != status.Group {
+		if status, _ := g.Status(); !status.Unclaimed() && peer.Group != 0 && peer.Group != status.Group {
 			return nil
 		}
 		member := rpc.NewMux()

@@ -113,11 +113,7 @@ func (g *Group) StateSize() int64 { return g.db.Size() }
 // The context that it gives ends if the files come to take room that the disk lacks.
 func (g *Group) WithFiles(ctx context.Context, use func(ctx context.Context, dir string, index uint64) error) error {
 	return g.use(func() error {
-		before, _ := g.Status()
-		if err := g.storeHeld(); err != nil {
-			return err
-		}
-		files, err := g.db.Export(g.ctx)
+		files, before, err := g.export()
 		if err != nil {
 			return err
 		}

@@ -64,6 +64,7 @@ type Core struct {
 	node        *raft.RawNode
 	group, seat uint64
 	peers       []peer // by seat; element 0 is unused
+	heardGroup  int64  // the tick of the last envelope for that seat
 
 	// Raft's state as of the last collect.
 	hard Hard
@@ -132,6 +133,7 @@ func (silentLogger) Infof(string, ...any) {}
 // sit starts Raft in a seat of a group of the given size.
 func (c *Core) sit(group, seat uint64, size int) {
 	c.group, c.seat, c.peers = group, seat, make([]peer, size+1)
+	c.election.hadLeader = c.now
 	c.log.voters = &pb.ConfState{AutoLeave: new(false)}
 	for s := range uint64(size) {
 		c.log.voters.Voters = append(c.log.voters.Voters, s+1)

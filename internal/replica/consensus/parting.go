@@ -30,10 +30,10 @@ type Parting struct {
 
 // parting is an incarnation's side of its own stop, and of the stop before it.
 type parting struct {
-	leaving     bool
-	unreachable [MaxSeats + 1]bool   // since it began to leave
-	given       [MaxSeats + 1]uint64 // the tokens for this stop
-	found       Parting              // on its disk; a token is cleared once it is honoured
+	hurried, leaving bool
+	unreachable      [MaxSeats + 1]bool   // since it began to leave
+	given            [MaxSeats + 1]uint64 // the tokens for this stop
+	found            Parting              // on its disk; a token is cleared once it is honoured
 }
 
 // A token is what a witness remembers of a peer's clean stop.
@@ -49,6 +49,13 @@ func (t *token) claim(incarnation uint64) bool {
 		t.heir = incarnation
 	}
 	return t.heir == incarnation
+}
+
+// Hurry is for a replica that is about to stop. Only a trusted one is given tokens, and this incarnation's admission
+// may already have used up those of the last stop. So it shows them now. Hurry reports whether any has yet to be honoured.
+func (c *Core) Hurry() (waiting bool) {
+	c.parting.hurried = true
+	return !c.trustState.trusted && c.parting.found.Tokens != Parting{}.Tokens
 }
 
 // Leave ends this incarnation's part in the group, for good. Call Parting until it is ready, or the wait is too long.
@@ -127,7 +134,8 @@ func (c *Core) findParting(p Parting) {
 
 // showTokens runs at a suspect's ticks. An admission is better where it can be had, since trust then waits for Work.CatchUp.
 func (c *Core) showTokens() {
-	if c.now%heartbeatTicks != 0 || c.now < recentTicks && c.leaderless() || !c.leaderless() && !c.peers[c.lead].is(isStalled) {
+	mayBeAdmitted := c.now < recentTicks && c.leaderless() || !c.leaderless() && !c.peers[c.lead].is(isStalled)
+	if c.now%heartbeatTicks != 0 || mayBeAdmitted && !c.parting.hurried {
 		return
 	}
 	for seat := range c.others() {

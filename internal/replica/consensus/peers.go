@@ -79,6 +79,7 @@ func (c *Core) receive(e Envelope) {
 		return
 	}
 	seat, m := uint64(e.From), e.Raft
+	c.heardGroup = c.now
 	// A sender that the log here does not seat may have been seated by entries
 	// that are still to come, so it may lead or ask for votes. It is never counted.
 	if !c.holds(seat, e.Address) {

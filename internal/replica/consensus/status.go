@@ -29,6 +29,10 @@ type Status struct {
 	Fetched uint64         // the bytes of copies of the state that this incarnation has fetched
 	// DiskFailing means that its disk has stalled, or has failed a read or a probe. A full disk is not failing.
 	DiskFailing bool `cbor:",omitempty"`
+	// Adrift means that it is empty, and that the group from which it has heard has had no leader for some seconds.
+	Adrift bool `cbor:",omitempty"`
+	// Full means that its disk is nearly full, or has no room for a copy that it was offered.
+	Full bool `cbor:",omitempty"`
 }
 
 // Healthy is the one verdict on a replica: it is trusted, it has a leader and keeps up with it, its
@@ -76,7 +80,7 @@ func (c *Core) Status() Status {
 		Address: c.config.Address, Bootstrapped: c.group != 0, Group: c.group, Trusted: c.trustState.trusted,
 		Leading: c.leading(), Leader: c.leader(), Term: c.hard.Term, Applied: c.log.applied.Index,
 		Waiting: c.waiting(), DiskFailing: c.disk.trouble != "" || c.disk.waited(c.now) >= namedStallTicks,
-		Incarnation: c.config.Incarnation,
+		Incarnation: c.config.Incarnation, Full: c.disk.full, Adrift: c.adrift(),
 	}
 	for i, address := range c.addresses {
 		m, seat := Member{Address: address}, uint64(i+1)
@@ -106,6 +110,8 @@ func (c *Core) waiting() string {
 		return fmt.Sprintf("its log does not list %s as a member", c.config.Address)
 	case c.leaderless():
 		return c.whyLeaderless()
+	case !c.trustState.trusted && c.disk.full:
+		return restarted + "; " + ErrDiskFull.Error()
 	case !c.trustState.trusted:
 		return restarted
 	}

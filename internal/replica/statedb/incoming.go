@@ -24,7 +24,11 @@ type Listing struct {
 	Term   uint64 // the source's, once it had set them aside
 }
 
-const listingFile = "listing"
+const (
+	listingFile = "listing"
+	// partSuffix ends the name of a file until it is whole.
+	partSuffix = ".part"
+)
 
 // Incoming returns the listing of the copy that was last begun, or the zero value.
 func (db *DB) Incoming() (l Listing) {
@@ -69,7 +73,25 @@ func (db *DB) Begin(l Listing) error {
 }
 
 // DiscardIncoming removes the incoming copy, if there is one.
-func (db *DB) DiscardIncoming() error { return db.fs.RemoveAll(db.path(incomingDir)) }
+func (db *DB) DiscardIncoming() error { return DiscardIncomingIn(db.fs, db.dir) }
+
+// DiscardIncomingIn is DiscardIncoming for a database that is not open.
+func DiscardIncomingIn(fs vfs.FS, dir string) error {
+	return fs.RemoveAll(fs.PathJoin(dir, incomingDir))
+}
+
+// Missing returns how many bytes of a copy have yet to arrive.
+func (db *DB) Missing(l Listing) (bytes uint64) {
+	for name, size := range l.Sizes {
+		for _, arrived := range []string{name, name + partSuffix} {
+			if info, err := db.fs.Stat(db.path(incomingDir, l.ID, arrived)); err == nil {
+				size -= info.Size()
+			}
+		}
+		bytes += uint64(max(size, 0))
+	}
+	return bytes
+}
 
 // ReceiveFile completes one file of the incoming copy, with what fetch writes from an offset on.
 // A file gets its name only once it is whole and durable. Several may be received at once.
@@ -78,7 +100,7 @@ func (db *DB) ReceiveFile(l Listing, name string, fetch func(w io.Writer, offset
 	if _, err := db.fs.Stat(path); err == nil {
 		return nil
 	}
-	part := path + ".part"
+	part := path + partSuffix
 	var offset int64
 	if info, err := db.fs.Stat(part); err == nil && isTable(name) {
 		offset = info.Size()
@@ -120,11 +142,16 @@ func (w *syncingWriter) Write(p []byte) (int, error) {
 
 // Received opens an incoming copy that is whole, and returns its checkpoint.
 func (db *DB) Received(l Listing) (consensus.Checkpoint, error) {
+	return db.checkpointIn(db.path(incomingDir, l.ID))
+}
+
+// checkpointIn opens the copy in a directory.
+func (db *DB) checkpointIn(dir string) (consensus.Checkpoint, error) {
 	options := db.options.Clone()
 	options.ReadOnly, options.ErrorIfNotExists = true, true
-	// What is wrong with the copy is no fault of this replica's state.
+	// The caller knows whose fault a damaged copy is.
 	options.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}
-	copied, err := pebble.Open(db.path(incomingDir, l.ID), options)
+	copied, err := pebble.Open(dir, options)
 	if err != nil {
 		return consensus.Checkpoint{}, err
 	}

@@ -37,6 +37,17 @@ func (db *DB) Export(ctx context.Context) (FileSet, error) {
 	return set, err
 }
 
+// CheckExport fails unless an Export opens, and holds the log through an index. Pebble reads
+// its options and its manifest only when it opens, so nothing else finds damage in them.
+func (db *DB) CheckExport(set FileSet, index uint64) error {
+	at, err := db.checkpointIn(db.ExportDir(set))
+	if err == nil && at.Index < index {
+		err = fmt.Errorf("it ends at entry %d, and not at %d", at.Index, index)
+	}
+	// Opening leaves a lock file, which is no part of the set.
+	return errors.Join(err, db.fs.RemoveAll(db.path(outgoingDir, set.ID, "LOCK")))
+}
+
 // ExportDir returns the directory with the files of an Export.
 func (db *DB) ExportDir(set FileSet) string { return db.path(outgoingDir, set.ID) }
 
@@ -56,7 +67,7 @@ func (db *DB) Outlived(set FileSet) (bytes uint64) {
 	return bytes
 }
 
-// ErrDamaged marks a table that fails its checksums.
+// ErrDamaged marks a table that fails its checksums, or files that do not open.
 var ErrDamaged = errors.New("a file of the state is damaged")
 
 // SendFile writes a file of an Export, from an offset on. It first checks a table that is sent from
