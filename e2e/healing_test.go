@@ -174,6 +174,7 @@ func TestCommandsRefuseAGroupThatOneZoneWouldStop(t *testing.T) {
 	authority := must.Get(must.Get(enrol.Load(c.Dir+"/manager.json", pki.Manager)).Authority())
 	for _, m := range stores {
 		m.Kill() // Only a server that has a certificate already can greet empty managers.
+		must.Pass(t, os.MkdirAll(m.Dir, 0o700))
 		must.Pass(t, os.WriteFile(m.Dir+"/store.pem", must.Get(authority.Issue(pki.Store, m.Address)).Encode(), 0o600))
 		must.Pass(t, m.Start())
 		must.Eventually(t, m.Name+" has found the managers", func() bool { return strings.Contains(logOf(c.Managers[0]), "address="+m.Address) })

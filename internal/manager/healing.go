@@ -82,7 +82,7 @@ func (h *healer) step() {
 		return // A manager that is cut off must not take that for the silence of others.
 	}
 	plan := h.decider.Step(clock.Now(), view)
-	h.round.Store(&healingRound{last.number + 1, view, plan.Vacate, healingNotices(view, plan.Down, last.notices)})
+	h.round.Store(&healingRound{last.number + 1, view, plan.Vacate, healingNotices(view, plan, last.notices)})
 	h.remember(view)
 	h.leaveDrainedZone(view)
 	for _, move := range plan.Moves {

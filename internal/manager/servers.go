@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -68,9 +69,15 @@ func (m *manager) acceptHello(_ context.Context, peer rpc.Peer) rpc.Handler {
 		if r := m.leaderState.Load(); r != nil {
 			return r.healer.answerHello(report.Address, describeServer(report.Address, known, &report)), nil
 		}
-		return presence.Order{}, nil
+		return presence.Order{Referral: m.knownLeader()}, nil
 	})
 	return mux.Serve
+}
+
+// knownLeader returns the leader that this manager follows or, as a spare, is polled by. It is "" if there is none.
+func (m *manager) knownLeader() string {
+	own, _ := m.group.Status()
+	return cmp.Or(own.Leader, m.Presence.Leader())
 }
 
 // greeters returns the servers that have said hello lately.
@@ -113,7 +120,7 @@ func describeServer(address string, known knownServer, report *presence.Report) 
 	if report.Replica != nil {
 		s.Holds, s.Applied, s.Failing = presence.Lineage(*report.Replica), report.Replica.Applied, report.Replica.DiskFailing
 		s.Led = report.Replica.Leader != ""
-		s.Fetched = report.Replica.Fetched
+		s.Fetched, s.Full, s.Keeps = report.Replica.Fetched, report.Replica.Full, report.Keeps
 	}
 	return s
 }
@@ -129,7 +136,7 @@ func describeGroup(name string, listed []string, leader replica.Status) heal.Gro
 	}
 	g.Leader, g.ID, g.Applied = leader.Address, presence.Lineage(leader), leader.Applied
 	for _, m := range leader.Members {
-		g.Members = append(g.Members, heal.Member{Address: m.Address, Heard: m.Heard, Healthy: m.Heard && m.Trusted && m.Waiting == ""})
+		g.Members = append(g.Members, heal.Member{Address: m.Address, Heard: m.Heard, Trusted: m.Trusted, Healthy: m.Heard && m.Trusted && m.Waiting == ""})
 	}
 	return g
 }

@@ -23,7 +23,7 @@ const downAfter = 10 * time.Second
 
 // healingNotices names the silent members, and the groups that one zone's loss would stop. They
 // are kept off the leader's board, where those of one lost zone would leave room for nothing else.
-func healingNotices(view heal.View, down []heal.Down, before []notice.Notice) (notices []notice.Notice) {
+func healingNotices(view heal.View, plan heal.Plan, before []notice.Notice) (notices []notice.Notice) {
 	raise := func(kind, about, text string) {
 		n := notice.Notice{Subject: notice.Subject{Kind: kind, Machine: about}, Text: text, Since: time.Now()}
 		if at := slices.IndexFunc(before, func(old notice.Notice) bool { return old.Subject == n.Subject }); at >= 0 {
@@ -31,13 +31,17 @@ func healingNotices(view heal.View, down []heal.Down, before []notice.Notice) (n
 		}
 		notices = append(notices, n)
 	}
-	for _, d := range down {
-		fault := "does not answer"
-		if view.Servers[d.Address].Failing {
-			fault = "has a failing disk"
-		}
+	for _, d := range plan.Down {
 		if d.For >= min(downAfter, d.Delay/2) {
-			raise("member_down", d.Address, fmt.Sprintf("this member of %s %s; %s", groupName(d.Group), fault, advise(d)))
+			raise("member_down", d.Address, fmt.Sprintf("this member of %s %s; %s", groupName(d.Group), faultOf(d, view.Servers[d.Address]), advise(d)))
+		}
+	}
+	for _, address := range plan.Unused {
+		raise("server_unused", address, "this server has no seat and is no spare, since "+whyUnused(view, address))
+	}
+	for _, address := range slices.Sorted(maps.Keys(view.Servers)) {
+		if view.Servers[address].Keeps {
+			raise("state_set_aside", address, "this server keeps a former state in `"+presence.KeptDir+"` in its --dir; delete that once you are sure that nothing was lost")
 		}
 	}
 	for _, g := range view.Groups {
@@ -50,6 +54,38 @@ func healingNotices(view heal.View, down []heal.Down, before []notice.Notice) (n
 		}
 	}
 	return notices
+}
+
+func faultOf(d heal.Down, s heal.Server) string {
+	switch {
+	case s.Failing:
+		return "has a failing disk"
+	case !d.Stuck:
+		return "does not answer"
+	case s.Full:
+		return "has no room to catch up"
+	case s.Holds != d.Group.ID && s.Applied > 0:
+		return "holds another group's state, and catches up only if it is started empty"
+	}
+	return "answers, but does not catch up"
+}
+
+// whyUnused gives the cause and its cure.
+func whyUnused(view heal.View, address string) string {
+	s := view.Servers[address]
+	switch from, _ := view.Replaced(address, s); {
+	case s.Failing:
+		return "its disk fails; give it another"
+	case s.Full:
+		return "its disk lacks room; make some"
+	case from != nil:
+		return "it keeps its state until every member of " + groupName(*from) + " is healthy; see to those"
+	case s.Applied > 0:
+		return "it holds a state that the cluster does not use; if that is not needed, stop every server that has it, and start them empty"
+	case s.Reserved:
+		return "it was told its group or database; give it a seat with `placewell shard add` or `replace`, or start it as a spare"
+	}
+	return "a server with an old disk keeps calling it; stop that one"
 }
 
 func groupName(g heal.Group) string {

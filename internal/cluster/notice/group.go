@@ -11,7 +11,7 @@ func Group(notices []Notice) (groups [][]Notice) {
 	places := map[key]int{}
 	for _, n := range notices {
 		k := key{Subject: n.Subject, action: n.Action()}
-		if n.Kind == "member_down" {
+		if n.Kind == "member_down" || n.Kind == "server_unused" {
 			k.advice = n.Text // It names the group, and what suits one group may not suit another.
 		}
 		k.Machine = ""

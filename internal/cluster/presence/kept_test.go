@@ -1,46 +1,46 @@
 package presence
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/enrol"
 	"github.com/placewell/placewell/internal/replica"
+	"github.com/placewell/placewell/internal/transport/pki"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
-func TestAStateIsKeptUntilItIsOldOrItsRoomIsNeeded(t *testing.T) {
+func TestOnlyAReplicaThatHeldAStateLeavesOne(t *testing.T) {
 	t.Parallel()
-	roomy, short := vfs.DiskUsage{AvailBytes: 2 << 30, TotalBytes: 1 << 40}, vfs.DiskUsage{AvailBytes: 1 << 29, TotalBytes: 1 << 40}
-	for name, c := range map[string]struct {
-		applied uint64
-		then    replica.Status
-		age     time.Duration
-		usage   vfs.DiskUsage
-		kept    int
-	}{
-		"a new seat with room":          {1, replica.Status{Bootstrapped: true}, keepFor - time.Hour, roomy, 1},
-		"a spare with a full disk":      {1, replica.Status{}, 0, short, 1},
-		"a new seat with a full disk":   {1, replica.Status{Bootstrapped: true}, 0, short, 0},
-		"a copy that fills the disk":    {1, replica.Status{Fetched: 1}, 0, short, 0},
-		"a state whose time is up":      {1, replica.Status{}, keepFor + time.Hour, roomy, 0},
-		"a replica that never held any": {0, replica.Status{}, 0, roomy, 0},
-	} {
-		dir, status := t.TempDir(), replica.Status{Applied: c.applied}
-		a := Agent{Member: enrol.Member{Dir: dir}, status: func() replica.Status { return status }}
+	for applied := range 2 {
+		dir := t.TempDir()
+		a := Agent{Member: enrol.Member{Dir: dir}, status: func() replica.Status { return replica.Status{Applied: uint64(applied)} }}
 		must.Pass(t, os.MkdirAll(dir+"/shard/log", 0o700))
 		must.Pass(t, a.SetAside(dir+"/shard"))
-		status = c.then
-		must.Pass(t, a.tidy(time.Now().Add(c.age), c.usage))
-		if logs := must.Get(filepath.Glob(dir + "/*/log")); len(logs) > 0 {
-			t.Errorf("with %s, %v is left", name, logs)
-		}
-		if logs := must.Get(filepath.Glob(dir + "/replaced/*/log")); len(logs) != c.kept {
-			t.Errorf("with %s, %v is kept", name, logs)
+		left, kept := must.Get(filepath.Glob(dir+"/*/log")), must.Get(filepath.Glob(dir+"/replaced/*/log"))
+		if len(left) > 0 || len(kept) != applied {
+			t.Errorf("after %d entries, %v is left and %v is kept", applied, left, kept)
 		}
 	}
+}
+
+func TestAStateIsReportedAndKeptHoweverOldItIs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		credential := must.Get(must.Get(pki.NewAuthority()).Issue(pki.Store, "old"))
+		a := Agent{Member: enrol.Member{Dir: t.TempDir()}, Dialer: &rpc.Dialer{Credential: credential}}
+		state := filepath.Join(a.Member.Dir, KeptDir, time.Now().AddDate(-1, 0, 0).Format(keptLayout))
+		must.Pass(t, os.MkdirAll(state, 0o700))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		a.Start(ctx, new(rpc.Server), func() replica.Status { return replica.Status{Bootstrapped: true, Full: true} })
+		<-ctx.Done()
+		if _, err := os.Stat(state); err != nil || !a.report().Keeps {
+			t.Errorf("the state gives %v, and the report is %+v", err, a.report())
+		}
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/sleep"
@@ -29,7 +30,7 @@ const (
 
 	// OpPoll is the op of Service.
 	OpPoll = rpc.Op[Order, Report](1)
-	// OpHello is the op of HelloService. Only the leader answers with more than the zero Order.
+	// OpHello is the op of HelloService. Only the leader answers with more than a Referral.
 	OpHello = rpc.Op[Report, Order](1)
 
 	// Every is the time between polls or hellos, and the time that each may take.
@@ -43,6 +44,8 @@ type Report struct {
 	Address, Zone string
 	// Listed means that it was started with a list of its group's members.
 	Listed bool
+	// Keeps means that its KeptDir holds a state.
+	Keeps bool `cbor:",omitempty"`
 	// Replica is nil on PostgreSQL.
 	Replica *replica.Status
 }
@@ -57,6 +60,8 @@ type Order struct {
 	// Replaced means that another server has the seat that this one's disk remembers.
 	Replaced bool
 	Vacate   *Vacate
+	// Referral, in the answer of a manager that does not lead, names the one that does. The server may not know of it.
+	Referral string `cbor:",omitempty"`
 }
 
 // Vacate tells a replaced server to become a spare. The order may be late, so the server
@@ -94,6 +99,7 @@ type Agent struct {
 	home   *enrol.Home
 	// refused is the last cluster whose answer to a hello was not obeyed.
 	refused uint64
+	keeps   atomic.Bool
 	// patience replaces Every as the time that a hello may take. Only tests set it.
 	patience time.Duration
 
@@ -130,7 +136,7 @@ func (a *Agent) Start(ctx context.Context, server *rpc.Server, status func() rep
 		slog.Warn("this server has been replaced; it becomes a spare once its group is whole")
 	}
 	if status != nil {
-		go a.keepTidy(ctx)
+		go a.watchKept(ctx)
 	}
 	go func() {
 		for ctx.Err() == nil {
@@ -156,7 +162,7 @@ func (a *Agent) Leader() string {
 }
 
 func (a *Agent) report() Report {
-	r := Report{Address: a.Member.Name, Zone: a.Zone, Listed: a.Listed}
+	r := Report{Address: a.Member.Name, Zone: a.Zone, Listed: a.Listed, Keeps: a.keeps.Load()}
 	if a.status != nil {
 		r.Replica = new(a.status())
 	}
@@ -201,6 +207,9 @@ func (a *Agent) hello(ctx context.Context) Order {
 	for _, address := range managers {
 		go func() {
 			order, _ := a.greet(ctx, address, report) // Another may answer.
+			if order.Referral != "" && !slices.Contains(managers, order.Referral) {
+				order, _ = a.greet(ctx, order.Referral, report)
+			}
 			answers <- order
 		}()
 	}

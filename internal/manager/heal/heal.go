@@ -4,7 +4,7 @@
 // It keeps four promises.
 //
 //   - A member is replaced as dead only after it has been silent, both to its group's leader and to
-//     the managers, or has had a failing disk, for the whole delay. Only time in which its group serves counts.
+//     the managers, or has had a failing disk or been stuck, for the whole delay. Only time in which its group serves counts.
 //   - A group changes one seat at a time. A live member is moved only out of a group that
 //     has been whole for the delay, so no move leaves a group without a healthy majority.
 //   - At most MostCopies groups receive a copy at once.
@@ -32,6 +32,8 @@ const (
 	MostCopies = 2
 	// MoveTime is how long a Move may take to give the seat to its spare. After that another may be started.
 	MoveTime = 15 * time.Second
+	// A member that needs to catch up counts as silent once it has made no progress for the delay, and at least for stuckAfter.
+	stuckAfter = 15 * time.Second
 	// longestStep bounds the silence that one step can add. A manager that was paused has seen nothing meanwhile.
 	longestStep = 3 * time.Second
 	// preferred is a time before any at which a spare was tried.
@@ -56,6 +58,8 @@ type Plan struct {
 	Vacate map[string]Group
 	// Down lists the members that are silent.
 	Down []Down
+	// Unused lists the servers that are of no use until an operator acts.
+	Unused []string
 }
 
 // Down is a silent member.
@@ -66,6 +70,8 @@ type Down struct {
 	// Delay is how long it must be silent before it is replaced.
 	Delay    time.Duration
 	Obstacle Obstacle
+	// Stuck means that it answers, but cannot catch up.
+	Stuck bool
 }
 
 // Obstacle is what keeps a member from being replaced, however long it is silent.
@@ -89,6 +95,7 @@ type Healer struct {
 	zonesDown map[string]bool
 	// wholeFor and spareFor say for how long each group has been whole, and each spare has been one.
 	wholeFor, spareFor map[string]time.Duration
+	unusedFor          map[string]time.Duration
 	// started holds each group's last move, until the seat has moved or MoveTime has passed.
 	started map[string]started
 	// tried is when each spare was last chosen, so that one which cannot take a seat does not hide the others.
@@ -103,6 +110,23 @@ type absence struct {
 	unbroken, counted time.Duration
 	// unseen is for how long no leader has spoken for the member.
 	unseen time.Duration
+	// idle is for how long it has needed to catch up, while progress has stood still.
+	idle     time.Duration
+	progress uint64
+	stuck    bool
+}
+
+// watchProgress finds a member that answers but will never count: it has no room for a copy, is given none, or holds another group's state.
+func (a *absence) watchProgress(g Group, m Member, s Server, elapsed time.Duration) {
+	foreign := !m.Heard && s.Holds != 0 && s.Holds != g.ID
+	stalled := m.Heard && !m.Trusted && !m.Healthy && s.Applied+s.Fetched == a.progress
+	a.progress = s.Applied + s.Fetched
+	switch {
+	case !s.Up || g.Leader != "" && !foreign && !stalled:
+		a.idle = 0
+	case g.serves():
+		a.idle += elapsed
+	}
 }
 
 type started struct {
@@ -127,7 +151,7 @@ func (h *Healer) Step(now clock.Time, v View) Plan {
 	}
 	maps.DeleteFunc(h.started, func(group string, s started) bool { return v.GroupOf(s.to) == group || now.Sub(s.at) > MoveTime })
 	maps.DeleteFunc(h.tried, func(address string, _ clock.Time) bool { return !v.Servers[address].Up })
-	return Plan{Moves: h.moves(now, v), Vacate: h.vacating(v), Down: h.down(v)}
+	return Plan{Moves: h.moves(now, v), Vacate: h.vacating(v), Down: h.down(v), Unused: h.unused(v, elapsed)}
 }
 
 func (h *Healer) countSilence(v View, elapsed time.Duration) {
@@ -146,7 +170,9 @@ func (h *Healer) countSilence(v View, elapsed time.Duration) {
 			if m.Healthy || a.unseen > longestStep || h.zonesDown[server.Zone] && zonesUp[server.Zone] {
 				a.counted = 0
 			}
-			if (m.Heard || server.Up) && !server.Failing {
+			a.watchProgress(g, m, server, elapsed)
+			a.stuck = a.idle > max(h.Delay, stuckAfter)
+			if (m.Heard || server.Up) && !server.Failing && !a.stuck {
 				a.unbroken = 0
 			} else {
 				a.unbroken += elapsed
@@ -188,7 +214,7 @@ func (h *Healer) copying(v View, g Group) bool {
 	_, moving := h.started[g.Name]
 	return moving || slices.ContainsFunc(g.Members, func(m Member) bool {
 		server := v.Servers[m.Address]
-		return m.Heard && !m.Healthy && server.Applied == 0 && !server.Failing
+		return m.Heard && !m.Healthy && server.Applied == 0 && !server.Failing && !h.members[m.Address].stuck
 	})
 }
 
@@ -272,7 +298,8 @@ func (h *Healer) vacating(v View) map[string]Group {
 func (h *Healer) down(v View) (down []Down) {
 	for _, g := range v.Groups {
 		for _, m := range g.Members {
-			d := Down{Group: g, Address: m.Address, For: h.members[m.Address].unbroken, Delay: h.delay(v, m.Address)}
+			a := h.members[m.Address]
+			d := Down{Group: g, Address: m.Address, For: a.unbroken, Delay: h.delay(v, m.Address), Stuck: a.stuck}
 			switch {
 			case d.For == 0:
 				continue

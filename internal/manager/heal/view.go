@@ -27,6 +27,10 @@ type Server struct {
 	Up bool
 	// Failing means that it answers, and says that its disk does not work. It is treated as silent, and is never a spare.
 	Failing bool
+	// Full means that its disk is nearly full, or lacks room for a copy. It is no spare meanwhile.
+	Full bool
+	// Keeps means that its disk has a state that it set aside.
+	Keeps bool
 	// Led means that its replica follows a leader, or leads.
 	Led bool
 	// Reserved means that an operator has told it its group or its database, so it is no spare.
@@ -53,8 +57,9 @@ type Group struct {
 
 // Member is one seat of a group.
 type Member struct {
-	Address        string
-	Heard, Healthy bool
+	Address string
+	// Trusted means that it is heard, and counts toward a majority. One that is Healthy does too.
+	Heard, Trusted, Healthy bool
 }
 
 // Addresses returns those of the members.
@@ -65,19 +70,20 @@ func (g Group) Addresses() (addresses []string) {
 	return addresses
 }
 
-func (g Group) healthy() (n int) {
+// serves reports whether the group has a leader and a majority. That can move a seat even if its disks are too full for a write.
+func (g Group) serves() bool {
+	counted := 0
 	for _, m := range g.Members {
-		if m.Healthy {
-			n++
+		if m.Trusted || m.Healthy {
+			counted++
 		}
 	}
-	return n
+	return g.Leader != "" && 2*counted > len(g.Members)
 }
 
-// serves reports whether the group has a leader and a healthy majority.
-func (g Group) serves() bool { return g.Leader != "" && 2*g.healthy() > len(g.Members) }
-
-func (g Group) whole() bool { return g.Leader != "" && g.healthy() == len(g.Members) }
+func (g Group) whole() bool {
+	return g.Leader != "" && !slices.ContainsFunc(g.Members, func(m Member) bool { return !m.Healthy })
+}
 
 // GroupOf returns the name of the group in which a server has a seat, or "".
 func (v View) GroupOf(address string) string {
@@ -92,12 +98,18 @@ func (v View) GroupOf(address string) string {
 // Spares returns, in order, the managers or the store servers that are up, empty and free to take any seat.
 func (v View) Spares(managers bool) (spares []string) {
 	for address, s := range v.Servers {
-		if s.Manager == managers && s.Up && !s.Failing && !s.Reserved && s.Holds == 0 && v.GroupOf(address) == "" {
+		if s.Manager == managers && s.Up && !s.Failing && !s.Full && !s.Reserved && (s.Holds == 0 || v.onlyGreeted(s)) && v.GroupOf(address) == "" {
 			spares = append(spares, address)
 		}
 	}
 	slices.Sort(spares)
 	return spares
+}
+
+// onlyGreeted reports whether a server has neither a state nor a leader, and has only heard from a stranger,
+// such as a server of a removed shard. A group that has no leader has no ID, so the stranger could be of that.
+func (v View) onlyGreeted(s Server) bool {
+	return s.Applied == 0 && !s.Led && !slices.ContainsFunc(v.Groups, func(g Group) bool { return g.ID == s.Holds || g.Leader == "" && !g.Database })
 }
 
 // Replaced returns the group that has given a server's seat to another, and whether the server's state can be set aside.
@@ -177,7 +189,7 @@ const ShardSize = 3
 
 // NewShard returns spares for one more shard, or nil if there are too few, or one zone's loss would stop it.
 func (v View) NewShard() (members []string) {
-	spares := v.Spares(false)
+	spares := slices.DeleteFunc(v.Spares(false), func(address string) bool { return v.Servers[address].Holds != 0 }) // Only a leader can claim those.
 	// The zones with most spares give first, so that as many shards as possible can follow.
 	inZone := map[string]int{}
 	for _, address := range spares {

@@ -142,7 +142,7 @@ func (w *world) view() View {
 			seen.Leader, seen.ID, seen.Applied = leader.address, g.id, g.applied
 		}
 		for _, m := range g.members {
-			seen.Members = append(seen.Members, Member{m.address, seen.Leader != "" && w.on(m), seen.Leader != "" && w.healthy(m)})
+			seen.Members = append(seen.Members, Member{Address: m.address, Heard: seen.Leader != "" && w.on(m), Healthy: seen.Leader != "" && w.healthy(m)})
 		}
 		v.Groups = append(v.Groups, seen)
 	}

@@ -2,6 +2,7 @@ package storekeeper
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/manager/records"
+	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
@@ -116,7 +118,10 @@ func (k *Keeper) logProgress(context.Context) error {
 	if err != nil || maps.Equal(logged, known) || !k.leader.Upgraded() {
 		return err
 	}
-	return k.leader.Commit(progressKey.Set(known))
+	if err := k.leader.Commit(progressKey.Set(known)); !errors.Is(err, replica.ErrDiskFull) {
+		return err
+	}
+	return nil // The status shows a full disk, and the next look tries again.
 }
 
 // remindServers runs for the whole term. A silent server delays no other's reminder.
