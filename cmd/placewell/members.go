@@ -62,6 +62,7 @@ func serve(cmd *cobra.Command, role pki.Role, port string, run func(*cobra.Comma
 			return err
 		}
 		shieldFromLog(cmd)
+		defer explainStop(cmd)()
 		file, err := enrol.Load(*credential, role)
 		if err != nil {
 			return err

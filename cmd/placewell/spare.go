@@ -10,14 +10,21 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
 
+	"github.com/placewell/placewell/internal/base/durable"
 	"github.com/placewell/placewell/internal/cluster/presence"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 // outgrownFile holds the list of members with which a server was started when it became a spare. That list no longer binds it.
 const outgrownFile = "outgrown"
+
+// saveOutgrown must outlast a loss of power, since the managers tell a server to become a spare only until it has been one.
+func saveOutgrown(path, list string) error {
+	return errors.Join(renameio.WriteFile(path, []byte(list), 0o600), durable.Names(path))
+}
 
 // runReplica runs a manager or a store server, whose replica is in the subdirectory state. It gives run the group
 // that the server may found, which is nil for a spare. If the server is replaced or its shard restored,
@@ -43,7 +50,7 @@ func (m member) runReplica(ctx context.Context, state string, group []string, di
 		return err
 	case errors.Is(cause, presence.ErrReplaced):
 		slog.Warn("starting again as a spare", "cause", cause)
-		err = os.WriteFile(outgrownPath, []byte(list), 0o600)
+		err = saveOutgrown(outgrownPath, list)
 	case errors.Is(cause, presence.ErrVacated):
 		slog.Warn("starting again empty", "cause", cause)
 		err = nil
