@@ -1,7 +1,9 @@
 package task
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -16,11 +18,13 @@ import (
 	"github.com/placewell/placewell/internal/store/queue"
 )
 
-// A faultyStore can be down for writes, be in a later generation, and let something come before a rename.
+// A faultyStore can be down for writes, be in a later generation, be idle, and let something come before a rename.
 type faultyStore struct {
 	kv.Store
-	down         atomic.Bool
-	generation   atomic.Pointer[kv.Generation]
+	down       atomic.Bool
+	generation atomic.Pointer[kv.Generation]
+	// idleSince is the instant that it shows until the next Swap, or 0.
+	idleSince    atomic.Uint64
 	beforeRename func(kv.Key)
 }
 
@@ -34,6 +38,7 @@ func (s *faultyStore) Swap(ctx context.Context, w kv.Write) (kv.Record, bool, er
 	if s.down.Load() {
 		return kv.Record{}, false, outcome.Refused("no leader")
 	}
+	s.idleSince.Store(0)
 	return s.Store.Swap(ctx, w)
 }
 
@@ -42,10 +47,10 @@ func (s *faultyStore) Step(ctx context.Context, w kv.Write, step kv.Step) (kv.An
 		s.beforeRename(w.Key)
 	}
 	answer, err := s.Store.Step(ctx, w, step)
-	if g := s.generation.Load(); g != nil && step.Kind == kv.StepReadQueue && err == nil {
+	if g := cmp.Or(s.generation.Load(), new(kv.Generation)); step.Kind == kv.StepReadQueue && err == nil {
 		in := field.Read(answer.Value)
 		instant, _, _ := in.Uint(), in.Uint(), in.Uint()
-		answer.Value = append(field.AppendUints(nil, instant, g.Number, uint64(g.Began)), in.Rest()...)
+		answer.Value = append(field.AppendUints(nil, cmp.Or(s.idleSince.Load(), instant), g.Number, uint64(g.Began)), in.Rest()...)
 	}
 	return answer, err
 }
@@ -152,6 +157,40 @@ func TestADrainStoresTheEndOfAnAttemptAfterAnOutage(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestASelectionOfTasksEndsAtARestore(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		store := f.addFaults()
+		f.send(1, "first")
+		err := f.selection(queue.Waiting).Each(f.Context(), f, func(queue.Task) bool {
+			store.restore(0)
+			return true
+		})
+		if !errors.Is(err, kv.ErrOtherGeneration) {
+			f.Errorf("the listing gave %v", err)
+		}
+	})
+}
+
+func TestATaskFallsDueOnAnIdleShard(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		f.addFaults().idleSince.Store(uint64(kv.InstantOf(time.Now())))
+		time.Sleep(time.Minute)
+		f.send(1, "restored")
+		f.start(1, 1, 0)
+		f.expect(time.Second, "restored on v1")
+	})
+}
+
+func TestAScheduleBeginsNowOnAnIdleShard(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		f.addFaults().idleSince.Store(uint64(kv.InstantOf(time.Now())))
+		time.Sleep(70 * time.Second)
+		f.kind.Schedule = must.Have(ParseSchedule("* * * * *", "UTC"))(f)
+		f.start(1, 1, 0)
+		f.expect(time.Minute, "chime-20000101T0002Z on v1")
+	})
 }
 
 func TestABacklogHidesNoLostAttempt(t *testing.T) {

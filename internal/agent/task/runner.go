@@ -116,6 +116,10 @@ func (r *Runner) report(err error) {
 func (r *Runner) claimDue(ctx context.Context, probe int, state queue.State) {
 	page, err := queue.Heads(ctx, r.Store, r.space(), probe, state, kv.InstantOf(r.Driver.Clock().Now()))
 	r.report(err)
+	if len(page.Tasks) > 0 && state != queue.Held {
+		_, err := page.Wake(ctx, r.Store, probe) // The next poll then finds them due.
+		r.report(err)
+	}
 	now, _ := r.Driver.Clock().Bounds(page.Instant)
 	var queues []queue.Task
 	for _, head := range page.Tasks {

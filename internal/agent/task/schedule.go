@@ -150,7 +150,7 @@ func (r *Runner) keepSchedule(ctx context.Context) {
 // It ignores errors, since the next round shows whether this runner or another has done the work.
 func (r *Runner) advanceSchedule(ctx context.Context, p progress, due time.Time) (knewGeneration bool) {
 	w := kv.Write{Key: kv.Key{Space: scheduleSpace, Name: r.Name}, If: p.revision, Version: r.Version}
-	page, err := queue.Look(ctx, r.Store, w.Key.Slot())
+	page, err := queue.LookNow(ctx, r.Store, w.Key.Slot())
 	if err != nil {
 		return false
 	}

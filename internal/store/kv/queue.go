@@ -64,7 +64,12 @@ func ReadQueue(ctx context.Context, s Store, space string, slot int, r QueueRang
 	if err != nil {
 		return page, err
 	}
-	in := field.Read(answer.Value)
+	return ParseQueuePage(answer.Value)
+}
+
+// ParseQueuePage reverses QueuePage.Append.
+func ParseQueuePage(encoded []byte) (page QueuePage, _ error) {
+	in := field.Read(encoded)
 	page.Instant, page.Generation, page.Began = Instant(in.Uint()), in.Uint(), Instant(in.Uint())
 	if err := page.Parse(in.Rest()); err != nil {
 		return page, outcome.Refused("store: reading a queue: %w", err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"time"
 
 	"github.com/placewell/placewell/internal/base/field"
 	"github.com/placewell/placewell/internal/base/outcome"
@@ -65,6 +66,31 @@ func Heads(ctx context.Context, store kv.Store, space string, probe int, state S
 // Look returns a page with no tasks, from the shard that holds a slot.
 func Look(ctx context.Context, store kv.Store, slot int) (Page, error) {
 	return read(ctx, store, SpacePrefix, slot, kv.QueueRange{Limit: 1})
+}
+
+// staleAfter is how far a shard's instant may be behind before it is taken to stand still.
+const staleAfter = time.Second
+
+// Wake makes the shard of a slot commit if p, which it gave, shows an old instant. It reports whether it has.
+// That instant is the last commit's, and a shard that nobody has written to makes none by itself.
+func (p *Page) Wake(ctx context.Context, store kv.Store, slot int) (woke bool, _ error) {
+	if time.Since(p.Instant.Time()) < staleAfter {
+		return false, nil
+	}
+	_, _, err := store.Swap(ctx, kv.Write{Key: kv.Pin(SpacePrefix, slot, ""), If: 1, Delete: true}) // It loses, and so changes no record.
+	return err == nil, err
+}
+
+// LookNow is Look, with the shard's present instant.
+func LookNow(ctx context.Context, store kv.Store, slot int) (Page, error) {
+	page, err := Look(ctx, store, slot)
+	if err != nil {
+		return page, err
+	}
+	if woke, err := page.Wake(ctx, store, slot); !woke {
+		return page, err
+	}
+	return Look(ctx, store, slot)
 }
 
 // walk visits the tasks of a range of head's slot, until visit returns false.

@@ -58,6 +58,25 @@ func (s Selection) sources(ctx context.Context, store kv.Store) ([]source, error
 	return []source{from(Waiting, page.Instant, page.Restored), from(Running, never, page.Restored), own}, nil
 }
 
+// A oneGeneration fails a read of a queue once the store has gone back. The operator chose among the tasks from before that.
+type oneGeneration struct {
+	kv.Store
+	first *uint64
+}
+
+func (s *oneGeneration) Step(ctx context.Context, w kv.Write, step kv.Step) (kv.Answer, error) {
+	answer, err := s.Store.Step(ctx, w, step)
+	if err != nil || step.Kind != kv.StepReadQueue {
+		return answer, err
+	}
+	page, err := kv.ParseQueuePage(answer.Value)
+	s.first = cmp.Or(s.first, &page.Generation)
+	if err == nil && page.Generation != *s.first {
+		err = kv.ErrOtherGeneration
+	}
+	return answer, err
+}
+
 // lookLatest is Look at the shard whose clock is furthest on. No task that is later than that has fallen due.
 func lookLatest(ctx context.Context, store kv.Store) (latest Page, _ error) {
 	for _, probe := range store.Map().Probes() {
@@ -74,7 +93,7 @@ func lookLatest(ctx context.Context, store kv.Store) (latest Page, _ error) {
 
 // Each visits each selected task once, until visit returns false.
 func (s Selection) Each(ctx context.Context, store kv.Store, visit func(Task) bool) error {
-	sources, err := s.sources(ctx, store)
+	sources, err := s.sources(ctx, &oneGeneration{Store: store})
 	mayRecur := map[string]bool{}
 	for more := true; len(sources) > 0 && more && err == nil; sources = sources[1:] {
 		err = sources[0](func(t Task) bool {
@@ -126,6 +145,7 @@ type tally struct{ changed, missed atomic.Int64 }
 // apply leaves out the tasks that were sent at the instant own. The caller has retried those, and they have failed again already.
 func (s Selection) apply(ctx context.Context, store kv.Store, own kv.Instant, change func(Task) (found bool, _ error)) (int, error) {
 	var count tally
+	store = &oneGeneration{Store: store}
 	for pass := 1; ; pass++ {
 		sources, err := s.sources(ctx, store)
 		for ; len(sources) > 0 && err == nil; sources = sources[1:] {
