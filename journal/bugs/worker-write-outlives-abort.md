@@ -13,7 +13,7 @@ that is neither its transaction's nor from `state.Outside`. Goroutines that it s
 
 ## What no rule can catch
 
-In each row the runtime sees the same steps, from the same goroutines, with the same contexts.
+In each row the runtime sees the same steps, from the same goroutines, with the same contexts. `TestALateWorkerCannotWriteForAFailedBody` shows the first, and is expected to fail.
 
 | A correct program | The mistake |
 | --- | --- |

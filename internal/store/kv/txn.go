@@ -33,7 +33,7 @@ var (
 	// ErrConflict says that something which the transaction read has changed.
 	ErrConflict = outcome.Refused("the transaction conflicted with another write, and wrote nothing")
 	// ErrAborted says that the transaction is no longer pending.
-	ErrAborted = outcome.Refused("the transaction took over %v, deadlocked or was interrupted by a recovery, and wrote nothing", MaxTxnTime)
+	ErrAborted = outcome.Refused("the transaction took over %v, may have deadlocked or was interrupted by a recovery, and wrote nothing", MaxTxnTime)
 	// ErrLongWait ends a step that has waited for MaxLockWait.
 	ErrLongWait = outcome.Refused("other transactions have kept the key locked for %v", MaxLockWait)
 	// ErrOldFormat refuses transactions and counters at a shard whose rows are not yet in DatedFormat.
