@@ -98,9 +98,9 @@ func (d *Driver) noteDepartures() {
 	}
 }
 
-// unfenced returns a departed version that may still write, or 0.
+// unfenced returns a departed version that the floors must not pass yet, or 0.
 func (s *State) unfenced() control.Version {
-	if i := slices.IndexFunc(s.Departed, func(v Departure) bool { return !v.Fenced }); i >= 0 {
+	if i := slices.IndexFunc(s.Departed, func(v Departure) bool { return !v.Fenced && !v.Bad }); i >= 0 {
 		return s.Departed[i].Version
 	}
 	return 0

@@ -63,12 +63,16 @@ func (s *State) Before(version control.Version) control.Version {
 	return 0
 }
 
-// Undoing returns the rollback that is under way or, if none is, the one that serves. It
-// returns the zero value if there is neither.
+// Undoing returns the rollback that is under way or, if none is, the one that serves, even if a restore has
+// started its build again since. It returns the zero value if there is neither.
 func (s *State) Undoing() Rollout {
+	restarted := s.Restored || s.rollout(s.Serving.Version).FollowsRestore()
 	for _, r := range slices.Backward(s.Rollouts) {
-		if r.Rollback && (r.Phase < Done || r.Version == s.Serving.Version) {
+		serves := !r.FollowsRestore() && (r.Version == s.Serving.Version || restarted && !r.Cut.IsZero())
+		if r.Rollback && (r.Phase < Done || serves) {
 			return r
+		} else if serves {
+			break
 		}
 	}
 	return Rollout{}
@@ -84,7 +88,7 @@ func (s *State) OriginOf(version control.Version) (control.Version, error) {
 	r := s.rollout(version)
 	origin := cmp.Or(r.Build.Origin, version)
 	switch {
-	case s.earlier(origin) >= 0 || origin == s.Serving.Build.Origin && s.Undoing().Version == s.Serving.Version:
+	case s.earlier(origin) >= 0 || origin == s.Serving.Build.Origin && s.Undoing().Phase > Starting:
 		return origin, nil
 	case r.Version == 0:
 		return 0, fmt.Errorf("history has no version %d", version)
@@ -129,7 +133,7 @@ func (s *State) OpenWithin(rollback Rollout) time.Duration {
 func (s *State) DropDeploys(rollback control.Version, wall time.Time) *State {
 	next := s
 	for _, r := range s.Rollouts {
-		if r.Phase < Draining && !r.Rollback {
+		if r.Phase < Draining && !r.HasServed() {
 			next = next.drop(r.Version, overtakenBy(rollback), wall)
 		}
 	}
