@@ -29,7 +29,7 @@ func (c Contract[A, R]) Name() string { return c.method.Name }
 // ErrRecursion, or says that a value has a cycle or is too large to send. The method's
 // own is a copy, in which errors.Is and errors.As find what Sentinel and ErrorType declare.
 func (c Contract[A, R]) Call(ctx context.Context, arg A) (R, error) {
-	return agent.Call[A, R](ctx, c.method, arg)
+	return agent.Call[A, R](agent.Lasting(ctx), c.method, arg)
 }
 
 // Bind makes run the implementation of a contract. It is usually a method

@@ -58,7 +58,7 @@ func (c TaskContract[A]) Send(ctx context.Context, arg A, when ...SendOption) er
 	case len(when) == 1:
 		how.Due = when[0].due
 	}
-	return table.Send(ctx, c.table, arg, how)
+	return table.Send(agent.Lasting(ctx), c.table, arg, how)
 }
 
 // A SendOption says when a task is due.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"reflect"
 
+	"github.com/placewell/placewell/internal/agent"
 	"github.com/placewell/placewell/internal/agent/table"
 )
 
@@ -57,7 +58,7 @@ func SameSince(number uint64) IndexOption {
 // It sees every write that ended before it began, but is no snapshot: a record whose indexed fields change
 // meanwhile may be missed, or appear on two pages. Any other appears exactly once. A transaction cannot call it.
 func (x *Index[G, T]) List(ctx context.Context, group G, cursor string, limit int) (page []Entry[T], next string, err error) {
-	next, err = table.List(ctx, x.index, &group, cursor, limit, func(key string, value T) {
+	next, err = table.List(agent.Lasting(ctx), x.index, &group, cursor, limit, func(key string, value T) {
 		page = append(page, Entry[T]{key, value})
 	})
 	if err != nil {

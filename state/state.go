@@ -23,6 +23,7 @@ import (
 	"context"
 	"reflect"
 
+	"github.com/placewell/placewell/internal/agent"
 	"github.com/placewell/placewell/internal/agent/table"
 )
 
@@ -57,29 +58,29 @@ func NewTable[T any](name string, options ...Option) *Table[T] {
 
 // Get returns the value of key, or the zero value and false if there is none.
 func (t *Table[T]) Get(ctx context.Context, key string) (value T, exists bool, err error) {
-	return table.Get[T](ctx, t.declaration, key)
+	return table.Get[T](agent.Lasting(ctx), t.declaration, key)
 }
 
 // Peek is Get for a value that may be a moment old. It never waits for a transaction, and so may miss
 // one that has just committed. Inside a transaction it causes no conflict, and does not see that one's writes.
 func (t *Table[T]) Peek(ctx context.Context, key string) (value T, exists bool, err error) {
-	return table.Peek[T](ctx, t.declaration, key)
+	return table.Peek[T](agent.Lasting(ctx), t.declaration, key)
 }
 
 // Insert sets the value of a key that has none. Otherwise it changes nothing, and its error matches ErrExists.
 func (t *Table[T]) Insert(ctx context.Context, key string, value T) error {
-	return table.Insert(ctx, t.declaration, key, value)
+	return table.Insert(agent.Lasting(ctx), t.declaration, key, value)
 }
 
 // Put sets the value of key. Like Update, it keeps the fields that only another
 // version declares. Delete removes those too.
 func (t *Table[T]) Put(ctx context.Context, key string, value T) error {
-	return table.Put(ctx, t.declaration, key, value)
+	return table.Put(agent.Lasting(ctx), t.declaration, key, value)
 }
 
 // Delete removes key. It is not an error if there is no such key.
 func (t *Table[T]) Delete(ctx context.Context, key string) error {
-	return table.Delete(ctx, t.declaration, key)
+	return table.Delete(agent.Lasting(ctx), t.declaration, key)
 }
 
 // Update calls change with a copy of the value of key, or with the zero value if
@@ -91,7 +92,7 @@ func (t *Table[T]) Delete(ctx context.Context, key string) error {
 // last run counts, and that is always on the true value. It never runs after
 // Update has returned.
 func (t *Table[T]) Update(ctx context.Context, key string, change func(value *T, exists bool) error) (T, error) {
-	return table.Update(ctx, t.declaration, key, change)
+	return table.Update(agent.Lasting(ctx), t.declaration, key, change)
 }
 
 // An Entry is a key and its value.
@@ -109,7 +110,7 @@ type Entry[T any] struct {
 // that it had meanwhile, and any other appears at most once. A cursor is safe in a
 // URL, holds the page's last key, and stays valid in any process and version.
 func (t *Table[T]) Scan(ctx context.Context, cursor string, limit int) (page []Entry[T], next string, err error) {
-	next, err = table.Scan(ctx, t.declaration, cursor, limit, func(key string, value T) {
+	next, err = table.Scan(agent.Lasting(ctx), t.declaration, cursor, limit, func(key string, value T) {
 		page = append(page, Entry[T]{key, value})
 	})
 	if err != nil {

@@ -75,9 +75,11 @@ type Agent struct {
 	// methods is in the order of the program, and byID is indexed by decl.Method.ID.
 	methods []method
 	byID    []*method
-	host    *host.Host
-	graph   *traffic.Graph
-	session *table.Session
+	// onlyModules lists those with MaxReplicas(1).
+	onlyModules []int
+	host        *host.Host
+	graph       *traffic.Graph
+	session     *table.Session
 	// data is the store as the program's own operations use it.
 	data kv.Store
 	// instants travel with each remote call and its reply, so that a restore keeps writes in their order.
@@ -129,6 +131,11 @@ func New(config Config) *Agent {
 	for i, b := range program.Bindings {
 		a.methods[i] = method{binding: b, name: b.Contract().Name, index: i, module: program.Description.Methods[i].Module}
 		a.byID[b.Contract().ID] = &a.methods[i]
+	}
+	for module := range program.Modules {
+		if a.bitOf(module) != 0 {
+			a.onlyModules = append(a.onlyModules, module)
+		}
 	}
 	a.lease.init()
 	a.workload.detached.doors = map[int]moduleDoor{}

@@ -3,8 +3,6 @@ package agent
 import (
 	"context"
 	"time"
-
-	"github.com/placewell/placewell/internal/base/outcome"
 )
 
 // Invariant: whatever ends a replica, its Close comes after its calls, its background work and its detached goroutines.
@@ -80,22 +78,4 @@ func (d *detachedWork) awaitsModuleLocked(module int, giveUp time.Time) (awaited
 		d.doors[module] = door
 	}
 	return awaited
-}
-
-// A replicaLife is the context that the host gives to an open function. It ends as Close begins.
-type replicaLife struct {
-	context.Context
-	// closed is done once Close has returned, and limited is set if the module has MaxReplicas.
-	closed  context.Context
-	limited bool
-}
-
-var errReplicaClosed = outcome.Refused("this replica has closed, and its module has MaxReplicas, so another may have taken its place")
-
-// outlivesReplica refuses the work of a goroutine that a limited module has left behind.
-func (r *request) outlivesReplica() error {
-	if life, ok := r.origin.(*replicaLife); ok && life.limited && life.closed.Err() != nil {
-		return errReplicaClosed
-	}
-	return nil
 }

@@ -16,6 +16,8 @@ type metadata struct {
 	values  map[string]string
 	span    spans.Span
 	sampled bool
+	// holding has the only replicas of the processes that the calls have left, which may all be waiting for them.
+	holding onlyReplicas
 }
 
 type metadataKey struct{}
@@ -41,7 +43,7 @@ func (md *metadata) size() (n int) {
 
 // WithMetadata returns a context whose calls carry value under key.
 func WithMetadata(ctx context.Context, key, value string) context.Context {
-	md := &metadata{values: map[string]string{}}
+	md := &metadata{values: map[string]string{}, holding: metadataOf(ctx).held()}
 	maps.Copy(md.values, metadataOf(ctx).all())
 	md.values[key] = value
 	return context.WithValue(ctx, metadataKey{}, md)

@@ -43,7 +43,7 @@ func (a *Agent) unleased(parent context.Context, e *versionState, module int) *f
 func (a *Agent) open(ctx context.Context, module int, replica *host.Replica) error {
 	program := a.config.Program
 	a.workload.detached.openModule(module)
-	life := &replicaLife{Context: ctx, closed: replica.Closed, limited: program.Description.Modules[module].MaxReplicas > 0}
+	life := &replicaLife{Context: ctx, closed: replica.Closed, closeBegan: replica.CloseBegan, limited: program.Description.Modules[module].MaxReplicas > 0}
 	f := a.unleased(life, a.opensFor(module), module)
 	err := f.guard("its open function", func() error {
 		config, err := a.config.Settings.For(module)

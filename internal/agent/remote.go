@@ -69,6 +69,7 @@ func (c *callState) appendHeader(buf []byte) (_ []byte, err error) {
 		depth: c.depth, chain: s.request.chain, deadline: rpc.Stamp(s.parent.Deadline()), instant: s.agent.instants.Instant(),
 		metadata: s.metadata, span: s.metadata.encodedSpan(), requestID: s.request.failures.id, timed: c.cleanup.timed != nil,
 	}
+	h.holding = s.holding()
 	if s.txn != nil {
 		h.txn, err = c.departTransaction()
 	}
@@ -81,6 +82,7 @@ func (c *callState) exchange(request []byte, room *buffer.Buffer, keyed bool, ke
 	site.Edge.CountRemote()
 	target := route.Target{Route: site.Node.Route.Index, Method: int(site.Method), Module: int(site.Module), Keyed: keyed, Key: key}
 	target.ForTask = target.Route == control.NoRoute && c.scope.metadata.all()[attemptKey] != ""
+	target.Independent = c.scope.independentOf(target.Module)
 	c.scope.request.begin()
 	defer c.scope.request.end() // Only once an unknown outcome is noted may the call cease to count.
 	waits.Add(1)

@@ -17,7 +17,7 @@ import (
 // call stays or leaves. Without a tracer there is never one.
 
 func (md *metadata) in(span spans.Span) *metadata {
-	return &metadata{values: md.all(), span: span, sampled: span.Sampled()}
+	return &metadata{values: md.all(), span: span, sampled: span.Sampled(), holding: md.held()}
 }
 
 // traced reports whether calls need spans of their own.

@@ -24,6 +24,8 @@ type header struct {
 	cut   bool
 	depth int
 	chain chain
+	// holding is as in metadata, where parseHeader puts it.
+	holding onlyReplicas
 	// deadline is an rpc.Stamp.
 	deadline int64
 	instant  kv.Instant
@@ -54,7 +56,7 @@ var errBadHeader = errors.New("malformed call")
 func (h header) append(buf []byte) []byte {
 	values := h.metadata.all()
 	buf = field.AppendUints(buf, uint64(h.route+1), uint64(h.method), h.version, field.Flags(h.cut, h.timed, h.txn != nil))
-	buf = field.AppendUints(buf, uint64(h.depth), h.chain.tree, h.chain.entries, uint64(h.deadline), uint64(h.instant), uint64(len(values)))
+	buf = field.AppendUints(buf, uint64(h.depth), h.chain.tree, h.chain.entries, uint64(h.deadline), uint64(h.instant), uint64(h.holding), uint64(len(values)))
 	for key, value := range values {
 		buf = field.AppendBytes(field.AppendBytes(buf, key), value)
 	}
@@ -73,9 +75,12 @@ func parseHeader(request []byte, program *control.Program) (header, []byte, erro
 	in.Flags(&h.cut, &h.timed, &inTxn)
 	h.depth, h.chain, h.deadline = in.Int(maxDepth), chain{tree: in.Uint(), entries: in.Uint()}, int64(in.Uint())
 	h.instant = kv.Instant(in.Uint())
+	if holding := onlyReplicas(in.Uint()); holding != 0 {
+		h.metadata = &metadata{holding: holding}
+	}
 	var size int
 	if pairs := in.Int(maxMetadata + 1); pairs > 0 {
-		h.metadata = &metadata{values: map[string]string{}}
+		h.metadata = &metadata{values: map[string]string{}, holding: h.metadata.held()}
 		for ; pairs > 0 && size <= maxMetadata && !in.Failed(); pairs-- {
 			key, value := in.Bytes(), in.Bytes()
 			h.metadata.values[string(key)], size = string(value), size+len(key)+len(value)

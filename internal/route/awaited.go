@@ -13,7 +13,7 @@ import (
 // their requests. Any other call without a peer is soon refused, so that its caller can do without it.
 //
 // Invariant: no call waits for a module that may be waiting for it. A replica stops only when its work has ended, and so does
-// a process, and nothing tells which calls that work has led to. So until the old copy has gone, only new requests wait for the next.
+// a process. So until the old copy has gone, only new requests wait for the next, and the calls that are known to be Independent of it.
 
 // longestAbsence is how long a module is awaited. After that its open function is taken to hang, or its node to be gone.
 const longestAbsence = 5 * time.Minute
@@ -123,7 +123,8 @@ func (d *Directory) lacksModule(peers *control.Peers) bool {
 // awaits reports whether a call without a peer should wait until its deadline. A request meets early
 // peers only on a machine that is behind at the cut. An open function that waited might hold up the very module that it calls.
 func (t *table) awaits(target Target) bool {
-	if target.Route == control.NoRoute && !target.ForTask || target.Method != control.Handler && slices.Contains(t.peers.Stopping, target.Module) {
+	independent := target.Independent || target.Method == control.Handler
+	if target.Route == control.NoRoute && !target.ForTask || !independent && slices.Contains(t.peers.Stopping, target.Module) {
 		return false
 	}
 	return t.expects(target.Module)

@@ -99,6 +99,7 @@ func TestACallWaitsUntilItsDeadlineOnlyForWhatIsOnItsWay(t *testing.T) {
 		"it is no request's":               {&control.Peers{Awaited: []int{1}}, fromOpen, false},
 		"its module may be waiting for it": {&control.Peers{Awaited: []int{1}, Stopping: []int{1}}, toBack, false},
 		"it is a task's":                   {&control.Peers{Awaited: []int{1}}, Target{Route: control.NoRoute, Module: 1, ForTask: true}, true},
+		"it is independent of the module":  {&control.Peers{Awaited: []int{1}, Stopping: []int{1}}, Target{Module: 1, Independent: true}, true},
 		"it is a new request":              {&control.Peers{Awaited: []int{1}, Stopping: []int{1}}, Target{Method: control.Handler, Module: 1}, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {

@@ -62,6 +62,8 @@ type Target struct {
 	Awaited *time.Duration
 	// ForTask says that the call has no route because it is part of an attempt at a task.
 	ForTask bool
+	// Independent says that the module's last replica cannot be waiting for the call.
+	Independent bool
 	// Hurried makes the call end with ErrAwaited, where it would wait for an awaited module.
 	Hurried bool
 }

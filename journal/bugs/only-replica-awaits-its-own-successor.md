@@ -8,7 +8,9 @@
 - **What failed:** I first excused a call that came from inside the module, going by the request's chain. That missed local calls in the middle of the chain,
   and modules that only share a process. Each still gave an outage of the route's whole `Timeout`.
 - **Fix:** Until the old copy has stopped, only new requests at a gateway wait for the next, since they hold nothing. Background work never does.
-- **Cost:** Calls from modules are refused after 3 s of that time, as in v0.5.0, so requests can fail with no fault.
+- **A second step:** That refused every module's calls after 3 s of a slow `Close`. A call now names the only replicas of each process that its chain has left, and waits if its own target is not among them
+  (`TestACallIsIndependentOfAnOnlyReplicaUnlessItHasBeenInItsProcess`). Going by whole processes covers what the first attempt missed.
+- **What is left:** A call that comes from the old replica's process, or has passed through it, is refused after 3 s of that time.
 - **Notes:** A detached call of a request has no deadline, and can wait 5 minutes for a module that never returns.
 - **Test:** New rows of `TestOnlyAReplicaThatIsOnItsWayIsAwaited` and `TestACallWaitsUntilItsDeadlineOnlyForWhatIsOnItsWay`. The testers' three scripts failed
   before the fix. `TestTheOnlyReplicaCanCallItselfAsItLeaves` shows the refusal, as an expected failure.

@@ -61,6 +61,7 @@ type Config struct {
 type Host struct {
 	config  Config
 	serving []atomic.Pointer[Replica]
+	held    []atomic.Bool
 
 	mu      sync.Mutex
 	modules []module
@@ -123,13 +124,16 @@ func New(config Config) *Host {
 		config.PaceHeap = func(context.Context, int64) {}
 	}
 	n := len(config.Modules)
-	h := &Host{config: config, serving: make([]atomic.Pointer[Replica], n), modules: make([]module, n)}
+	h := &Host{config: config, serving: make([]atomic.Pointer[Replica], n), held: make([]atomic.Bool, n), modules: make([]module, n)}
 	h.gentle, h.hurry = context.WithCancel(context.Background())
 	return h
 }
 
 // Replica returns the replica of a module that takes calls, or nil.
 func (h *Host) Replica(module int) *Replica { return h.serving[module].Load() }
+
+// Holds reports whether a replica of a module is opening, open or closing.
+func (h *Host) Holds(module int) bool { return h.held[module].Load() }
 
 // Ending returns the Ending of the module's latest replica, which may still be
 // opening. It is never done for a module that has had none.
@@ -305,6 +309,8 @@ func (h *Host) live(wanted context.Context, index int, measure bool) error {
 	r := newReplica(h.config.Draining)
 	defer r.stop()
 	defer r.noteClosed()
+	h.held[index].Store(true)
+	defer h.held[index].Store(false)
 	h.mu.Lock()
 	h.modules[index].ending = r.Ending
 	var heap int64
@@ -344,6 +350,8 @@ func (h *Host) live(wanted context.Context, index int, measure bool) error {
 	}
 	h.measuring.RLock()
 	defer h.measuring.RUnlock()
+	r.beginClose()
+	defer closingReplicas.Add(-1)
 	end()
 	h.config.Close(index, r)
 	return nil
