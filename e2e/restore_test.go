@@ -2,15 +2,19 @@ package e2e
 
 import (
 	"bufio"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/trial/local"
 )
 
@@ -57,4 +61,35 @@ func TestAFileReplacesALostShardOnlyWithConsent(t *testing.T) {
 	c.wipe(c.Shards[0]...)
 	contains(t, c.fails("restore", "store", "store.backup"), "shard 1", "would run again", "--accept-data-loss")
 	contains(t, c.ok("restore", "store", "store.backup", "--accept-data-loss"), "the store is restored", "runs again")
+}
+
+// The backup knows of a drain that was undone, of a member that was replaced, and of spares that have seats by now.
+func TestOlderManagersTakeNothingFromTheStore(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Machines: 2, Lease: shortLease})
+	spares, replaced := c.spares("store", "a", "b", "c", "a"), c.Shards[0][0]
+	c.ok("drain", c.Machines[1].Name)
+	c.backUpManagers(spares...)
+	c.ok("drain", c.Machines[1].Name, "--undo")
+	c.ok("shard", "add", addresses(spares[:3]...))
+	c.ok("replace", replaced.Address, spares[3].Address)
+	const counters = 20
+	url := func(counter int) string { return fmt.Sprint(c.Machines[0].Gateway, "/count/", counter) }
+	for i := range counters {
+		contains(t, send(retrying, http.MethodPost, url(i)).body, "1")
+	}
+
+	c.wipe(c.Managers...)
+	c.ok("restore", "managers", "managers.zip")
+	c.awaitState(admin.ServerMember, spares...)
+	c.awaitState(admin.ServerSpare, replaced)
+	awaitGreeting(t, c.Machines[0].Gateway, "one")
+	for i := range counters {
+		expect(t, url(i), "1")
+	}
+	for _, member := range slices.Concat(spares, c.Shards[0][1:]) {
+		if _, err := os.Stat(filepath.Join(member.Dir, "replaced")); err == nil {
+			t.Errorf("%s has set its state aside", member.Name)
+		}
+	}
 }

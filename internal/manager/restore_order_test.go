@@ -121,7 +121,7 @@ func TestADeployIsCheckedAgainstACopyThatHasNotEnded(t *testing.T) {
 		c := startWithUser(t, withCard("string"))
 		table := admin.CopiedTable{Name: "before", From: "users", Seal: c.sealOfBackup()}
 		must(c.BeginCopy(t.Context(), admin.TableCopy{CopiedTable: table, Holds: [][]schema.Form{{schema.Numbered(0)}}}))(t)
-		time.Sleep(time.Minute) // The managers read the table, and find no record yet.
+		time.Sleep(10 * time.Second) // The managers read the table, and find no record yet.
 		declaring := func(typ string) admin.Deploy {
 			d, copied := withCard("string"), withCard(typ).Release.Program.Tables[0]
 			copied.Name = table.Name
@@ -133,5 +133,18 @@ func TestADeployIsCheckedAgainstACopyThatHasNotEnded(t *testing.T) {
 		renumbered.Release.Program.Tables[1].Forms[0].Number = 1
 		c.mentions(c.tryDeploy(renumbered), "which it cannot read")
 		c.ok(c.tryDeploy(declaring("string")))
+	})
+}
+
+func TestACopyTakesTheLaterErasuresOfItsTable(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c := startWithUser(t, withCard("string"))
+		table := admin.CopiedTable{Name: "before", From: "users", Seal: c.sealOfBackup()}
+		c.deployAll(withCard(""), erasingCard())
+		must(c.BeginCopy(t.Context(), admin.TableCopy{CopiedTable: table, Holds: [][]schema.Form{{schema.Numbered(0)}}}))(t)
+		c.ok(c.NoteTable(t.Context(), table))
+		histories := must(records.Decode[sealed](c.sealOfBackup()))(t).Histories
+		c.equal(len(histories["before"].Erasures), 1)
+		c.equal(histories["before"].Erasures[0], histories["users"].Erasures[0])
 	})
 }

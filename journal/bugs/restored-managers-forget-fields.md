@@ -7,7 +7,7 @@
 - **Cause:** A record names only its schema's number, and the fields were only in the managers' log.
 - **Fix:** Each shard's seal has a copy of the histories, and a store's backup begins with a seal. After a restore the managers join those to their own before any
   build starts. A table with an erasure is then swept again. The build that starts again counts as a rollback, so it removes no field.
-- **Notes:** To seal the fields before a deploy, as is done for schemas, would also seal the erasure of a deploy that is then dropped. So the copy follows the cut.
-  Managers that are lost within a second of a cut, and restored from before it, do not know that deploy's fields. They still fail a read rather than convert a number.
+- **Notes:** To seal the fields before a deploy, as is done for schemas, would also seal the erasure of a deploy that is then dropped. So erasures follow the cut.
+  New fields did too, until they were [sealed ahead of it](older-managers-apply-shorter-expiry.md).
 - **Test:** `TestRestoredManagersLearnTheFieldsOfLaterDeploys`, `TestRestoredManagersLearnThatANameWasErasedAndUsedAgain`,
   `TestNewManagersLearnTheFieldsFromTheStoresBackup` and `TestAnErasureOutlivesAnOlderBackupAndIsSweptAgain`.

@@ -28,7 +28,7 @@ func (c *Catalog) checkOneForm(t Table, allowBreaking bool) error {
 	}
 	if stored := c.Stored[t.Name]; len(stored) > 1 && !allowBreaking {
 		return fmt.Errorf("%w: records may hold several forms, of %s, and it would keep only that of their last write; "+
-			"let a build of v0.6.0 convert and sweep them, or pass --allow-breaking to erase the others", ErrBreaking, labels(stored))
+			"pass --allow-breaking to erase the others, or, unless the managers were restored during the change, let a build of v0.6.0 convert and sweep them", ErrBreaking, labels(stored))
 	}
 	return nil
 }

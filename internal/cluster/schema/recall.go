@@ -18,6 +18,24 @@ func (c *Catalog) Recall(copied map[string]History) {
 	}
 }
 
+// PromisedHistories returns the histories with the fields that the admitted version would add, and the expiries that it
+// would lengthen. They are true both before and after its cut. What the cut would erase or shorten is left out, since it may never come.
+func (c *Catalog) PromisedHistories() map[string]History {
+	ahead, promised := c.Clone(), maps.Clone(c.Histories)
+	for _, r := range c.Releases {
+		ahead.Cut(r.Version)
+	}
+	for table, later := range ahead.Histories {
+		h := promised[table]
+		h.Fields, h.KeepFor = maps.Clone(h.Fields), longer(h.KeepFor, later.KeepFor)
+		for number, fields := range later.Fields {
+			put(&h.Fields, number, merged(h.Fields[number], fields))
+		}
+		put(&promised, table, h)
+	}
+	return promised
+}
+
 // Copied records that a table has been given records that had the history source.
 // They do not expire with their source, and any indexes of the table are filled after the copy.
 func (c *Catalog) Copied(table string, source History) {

@@ -43,17 +43,24 @@ func (s *State) Copying(table string) (*State, error) {
 	return s.edit(0, func(s *State, _ *Rollout) { s.Data.Copied(table, schema.History{}) }), nil
 }
 
-// Expecting returns the state in which a table is being given records that had the given history, and have the given sets of forms.
-func (s *State) Expecting(table string, source schema.History, sets [][]schema.Form) *State {
+// Expecting returns the state in which a table is being given records of the table from, which had the given history then.
+// They have the given sets of forms.
+func (s *State) Expecting(table, from string, source schema.History, sets [][]schema.Form) *State {
 	return s.edit(0, func(s *State, _ *Rollout) {
 		s.Data.Copied(table, source)
+		// The records may hold values that have been erased from their table since.
+		live := s.Data.Histories[from]
+		s.Data.Copied(table, schema.History{Erasures: live.Erasures, Swept: live.Swept})
 		s.Data.Expect(table, sets)
 	})
 }
 
 // Copied returns the state in which a table has been given all the records, which had the given history.
 func (s *State) Copied(table string, source schema.History) *State {
-	return s.Expecting(table, source, nil)
+	return s.edit(0, func(s *State, _ *Rollout) {
+		s.Data.Copied(table, source)
+		s.Data.Expect(table, nil)
+	})
 }
 
 // Surveyed returns the state that knows what a survey of some tables found. The

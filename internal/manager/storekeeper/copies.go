@@ -16,5 +16,5 @@ func (k *Keeper) BeginCopy(_ context.Context, table admin.TableCopy) (version ui
 		return 0, err
 	}
 	source := sealOf(kv.Inspection{Seal: table.Seal}).Histories[table.From]
-	return next.Serving.Version, k.leader.Advance(next.Expecting(table.Name, source, table.Holds))
+	return next.Serving.Version, k.leader.Advance(next.Expecting(table.Name, table.From, source, table.Holds))
 }

@@ -146,6 +146,11 @@ func (k *Keeper) replace(next *kv.Map, fresh bool) error {
 		}
 		last = max(last, disowned)
 	}
+	if old := k.shards.Load(); !fresh && (old == nil || old.Store() != next.Store()) {
+		if err := k.restartForOtherStore(); err != nil {
+			return err
+		}
+	}
 	next.Stamp(last, time.Since(k.leader.Credential.Founded()), fresh)
 	if err := k.leader.Commit(MapKey.Set(next)); err != nil {
 		return err

@@ -2,11 +2,13 @@ package storekeeper
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/notice"
+	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/walk"
 )
 
@@ -15,6 +17,9 @@ func (k *Keeper) expire() {
 	var walks sync.WaitGroup
 	defer walks.Wait()
 	running := map[walk.Expiry]context.CancelFunc{}
+	for !k.logIsCurrent() && sleep.For(k.ctx, lookEvery/10) {
+		continue
+	}
 	for leading := k.ctx; sleep.For(leading, lookEvery); {
 		wanted := k.expiries()
 		for e, stop := range running {
@@ -40,17 +45,46 @@ func (k *Keeper) expiries() (expiries []walk.Expiry) {
 	if state.Restored || k.shards.Load() == nil {
 		return nil
 	}
-	for table, keepFor := range state.Data.Expiries() {
+	// A version that is starting may be cut to while a chore is on its way.
+	ahead := state.Data.Clone()
+	ahead.Histories = ahead.PromisedHistories()
+	for table, keepFor := range ahead.Expiries() {
 		expiries = append(expiries, walk.Expiry{Table: table, KeepFor: keepFor, Version: state.Serving.Version})
 	}
 	return expiries
 }
 
+// logIsCurrent reports whether some shard has answered, and none knows of a later deploy than the log does.
+func (k *Keeper) logIsCurrent() bool {
+	topology := k.latest()
+	return topology != nil && slices.ContainsFunc(topology.Shards, kv.Inspection.Answered) && latestSealed(topology) <= k.leader.Rollouts().Last
+}
+
+// confirmedStore sends a chore only if its expiry is still in force. The chore's date was read before that,
+// and no record that is due later is deleted. So however long this manager is paused, it applies no expiry beyond its end.
+type confirmedStore struct {
+	kv.Store
+	keeper *Keeper
+	expiry walk.Expiry
+}
+
+func (s confirmedStore) Tend(ctx context.Context, chore kv.Chore) (kv.Page, error) {
+	if err := s.keeper.leader.Confirm(ctx); err != nil {
+		return kv.Page{}, err
+	}
+	if !slices.Contains(s.keeper.expiries(), s.expiry) {
+		return kv.Page{}, errExpiryEnded
+	}
+	return s.Store.Tend(ctx, chore)
+}
+
+var errExpiryEnded = errors.New("the table's expiry has changed")
+
 func (k *Keeper) runExpiry(ctx context.Context, e walk.Expiry) {
 	board, subject := k.leader.Notices, notice.Subject{Kind: "expiry_failing", Job: "expiry of " + e.Table}
 	defer board.Clear(subject)
-	e.Run(ctx, k.client, func(err error) {
-		if err == nil {
+	e.Run(ctx, confirmedStore{k.client, k, e}, func(err error) {
+		if err == nil || errors.Is(err, errExpiryEnded) {
 			board.Clear(subject)
 		} else {
 			board.Raise(subject, "old records stay in the table; "+err.Error())

@@ -5,15 +5,18 @@ import (
 	"errors"
 	"maps"
 	"reflect"
+	"slices"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/manager/rollout"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
-// Each seal has a copy of the tables' histories, which follows the log within a look at the shards.
+// Each seal has a copy of the tables' histories, which follows the log within a look at the shards. No version is cut to
+// until the shards that serve have its new fields and longer expiries, so managers that lose the cut still learn those.
 // After a restore the copies are read first, and no build starts until the log has all that they know.
 
 // maxCopiedSeal leaves room in a seal for what must be sealed before a deploy.
@@ -29,6 +32,20 @@ func recalled(topology *kv.Topology, state *rollout.State) *rollout.State {
 		copies = append(copies, sealOf(in).Histories)
 	}
 	return state.Recalled(time.Now(), copies...)
+}
+
+// restartForOtherStore comes before the managers take over a store that has records. Other builds may have used
+// it, so its seals must be read, as after a restore, before any version writes to it or any record expires.
+func (k *Keeper) restartForOtherStore() error {
+	k.leader.Deciding.Lock()
+	defer k.leader.Deciding.Unlock()
+	state := k.leader.Rollouts()
+	if state.Last == 0 {
+		return nil // Any version that the store knows of makes these managers restored ones.
+	}
+	next := state.Restart(0, "the managers took over a store", time.Now())
+	next.Data.Restored()
+	return k.leader.Advance(next)
 }
 
 // historiesOfBackup returns those in a backup's seal. It may have records of a table and no history of
@@ -68,27 +85,64 @@ func (k *Keeper) syncHistories(ctx context.Context) error {
 		return k.leader.Advance(recalled(topology, k.leader.Rollouts()))
 	case topology.Floor() > state.Serving.Version:
 		return nil // The managers are about to be treated as restored.
+	case latestSealed(topology) > k.leader.Rollouts().Last:
+		// The floor does not show a deploy whose predecessor is still draining.
+		err := k.leader.Commit(records.Restored.Set(&records.Restore{Above: latestSealed(topology)}))
+		if err == nil {
+			k.leader.End(errors.New("the store has seen a later deploy than the managers"))
+		}
+		return err
 	}
-	return k.copyHistories(ctx, topology, state.Data.Histories)
+	return k.copyHistories(ctx, topology, state)
 }
 
-func (k *Keeper) copyHistories(ctx context.Context, topology *kv.Topology, histories rollout.Histories) error {
+// latestSealed returns the latest version that the seals know of. A seal from an earlier generation may be another cluster's.
+func latestSealed(topology *kv.Topology) (version uint64) {
+	for _, in := range topology.Shards {
+		if at := sealOf(in).CopiedAt; at.Generation == in.Settings.Generation && !in.Held {
+			version = max(version, at.Version)
+		}
+	}
+	return version
+}
+
+// withHistories returns the seal that a shard must be given, or nil if it has the histories or cannot take them.
+func withHistories(in kv.Inspection, state *rollout.State) []byte {
+	old := sealOf(in)
+	next := old
+	next.Histories = state.Data.Histories
+	// Restored managers would take their own promise for news from the store.
+	if !state.Restored {
+		next.Histories = state.Data.PromisedHistories()
+	}
+	unchanged := reflect.DeepEqual(old, sealOf(kv.Inspection{Seal: must.Get(records.Encode(next))}))
+	next.CopiedAt = copyDate{state.Last, in.Settings.Generation}
+	encoded := must.Get(records.Encode(next))
+	if unchanged || !old.Known || !in.Serves() || len(encoded) > maxCopiedSeal {
+		return nil
+	}
+	return encoded
+}
+
+// awaitsHistories reports whether a shard that serves has yet to note what the next cut promises. A rollback waits for nothing.
+func awaitsHistories(topology *kv.Topology, state *rollout.State) bool {
+	green := state.Active()
+	if green.Phase != rollout.Starting || green.HasServed() || reflect.DeepEqual(state.Data.PromisedHistories(), state.Data.Histories) {
+		return false
+	}
+	return slices.ContainsFunc(topology.Shards, func(in kv.Inspection) bool { return withHistories(in, state) != nil })
+}
+
+func (k *Keeper) copyHistories(ctx context.Context, topology *kv.Topology, state *rollout.State) error {
 	ctx, cancel := context.WithTimeout(ctx, tellFor)
 	defer cancel()
 	for i, in := range topology.Shards {
-		old := sealOf(in)
-		next := old
-		next.Histories = histories
-		encoded, err := records.Encode(next)
-		if err != nil {
-			return err
-		}
-		unchanged := reflect.DeepEqual(old, sealOf(kv.Inspection{Seal: encoded}))
-		if unchanged || !old.Known || in.Stopped || len(encoded) > maxCopiedSeal {
+		next := withHistories(in, state)
+		if next == nil {
 			continue
 		}
 		// A seal that a deploy has changed meanwhile is copied to at the next look.
-		if err := k.client.Reseal(ctx, i, in.Seal, encoded); err != nil && !errors.Is(err, kv.ErrSealBroken) {
+		if err := k.client.Reseal(ctx, i, in.Seal, next); err != nil && !errors.Is(err, kv.ErrSealBroken) {
 			return err
 		}
 		k.work.Ring()

@@ -39,7 +39,12 @@ type seal struct {
 	Survey uint64
 	// Histories is kept by histories.go.
 	Histories rollout.Histories `cbor:",omitempty"`
+	// CopiedAt is when Histories last changed.
+	CopiedAt copyDate `cbor:",omitzero"`
 }
+
+// A copyDate has the latest version in the managers' log, and the shard's generation.
+type copyDate struct{ Version, Generation uint64 }
 
 // sealOf takes a seal that it cannot read for none, which costs only a survey.
 func sealOf(in kv.Inspection) seal {
@@ -89,7 +94,9 @@ func (k *Keeper) reseal(ctx context.Context, from []kv.Inspection, change func(s
 
 func sealing(state *rollout.State) func(seal) seal {
 	promised := state.Data.Promised()
-	return func(old seal) seal { return seal{Known: true, Holds: promised, Histories: old.Histories} }
+	return func(old seal) seal {
+		return seal{Known: true, Holds: promised, Histories: old.Histories, CopiedAt: old.CopiedAt}
+	}
 }
 
 // sealNewest gives an empty shard that is being added the seal of those that will fill it, so that no table needs
@@ -133,6 +140,9 @@ func (k *Keeper) Doubt(state *rollout.State, tables []schema.Table) string {
 		return awaitingWitnesses
 	case topology != nil && recalled(topology, state) != state:
 		return readingTables
+	case topology != nil && awaitsHistories(topology, state):
+		k.work.Ring()
+		return "the store's shards are noting its fields"
 	case !relies(state, tables) || k.shards.Load() == nil:
 		return ""
 	case topology == nil:

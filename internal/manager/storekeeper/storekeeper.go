@@ -49,6 +49,8 @@ type Leader struct {
 	Log    func() replica.Getter
 	Commit func(...records.Write) error
 	End    func(cause error)
+	// Confirm proves, by a quorum round that begins now, that this manager still leads.
+	Confirm func(context.Context) error
 	// Deciding is held from reading the Rollouts until Advance has logged their successor.
 	Deciding sync.Locker
 	Rollouts func() *rollout.State

@@ -1,0 +1,81 @@
+package manager_test
+
+import (
+	"context"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+func keeping(keepFor time.Duration, card string) admin.Deploy {
+	d := withCard(card)
+	d.Release.Program.Tables[0].KeepFor = keepFor
+	return d
+}
+
+func (c *cluster) hasUser() bool {
+	return must(c.storeClient().Get(c.Context(), kv.Key{Space: "users", Name: "ada"}))(c.T).Revision != 0
+}
+
+// cutTo returns at a deploy's cut.
+func (c *cluster) cutTo(d admin.Deploy) {
+	deploying, giveUp := context.WithCancel(c.Context())
+	defer giveUp()
+	_, err := c.Deploy(deploying, c.binary("next"), d, func(r admin.Rollout) {
+		if !r.Cut.IsZero() {
+			giveUp()
+		}
+	})
+	if deploying.Err() == nil {
+		c.Fatalf("the deploy had no cut: %v", err)
+	}
+}
+
+func TestManagersThatLoseACutStillLearnItsFieldsAndExpiry(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c := startWithUser(t, keeping(20*time.Second, ""))
+		restore := c.backUp()
+		c.cutTo(keeping(time.Hour, "int"))
+		restore(false)
+		c.reaches("done")
+		c.mentions(c.tryDeploy(keeping(time.Hour, "string")), "the field Card is stored as int")
+		time.Sleep(30 * time.Second)
+		c.equal(c.hasUser(), true)
+	})
+}
+
+// The store's floor does not rise while the former version has a request in flight.
+func TestAnOldDiskOfTheManagersDoesNotBringBackAShorterExpiry(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c := startWithUser(t, keeping(20*time.Second, ""))
+		manager, old := c.stopLeader(), t.TempDir()
+		c.ok(os.CopyFS(old, os.DirFS(c.dirs[manager])))
+		c.startManager(manager)
+		node := c.puppets[0]
+		node.with(func() { node.busy = true })
+		c.cutTo(keeping(time.Hour, ""))
+		c.stopLeader()
+		node.stop()
+		c.dirs[manager] = old
+		c.startManager(manager)
+		time.Sleep(30 * time.Second)
+		c.equal(c.hasUser(), true)
+	})
+}
+
+func TestAStoreThatIsTakenBackKeepsItsLongerExpiry(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c := startWithUser(t, keeping(20*time.Second, ""))
+		restore, servers := c.backUp(), c.storeClient().Map().Shards[0]
+		c.deployAll(keeping(0, "int"))
+		restore(true)
+		c.reaches("done")
+		c.ok(c.AddShard(t.Context(), servers))
+		time.Sleep(30 * time.Second)
+		c.equal(c.hasUser(), true)
+		c.mentions(c.tryDeploy(keeping(0, "string")), "the field Card is stored as int")
+	})
+}
