@@ -103,3 +103,21 @@ func TestTheManagersSpeakForAServerThatIsSilentWhenItsDatabaseGoesBack(t *testin
 	c.remind(seen, servers[1])
 	must.Eventually(t, "the shard has stopped", func() bool { return c.stopped(0) })
 }
+
+func TestAnEmptiedTableDoesNotHideTheRestoreThatFollows(t *testing.T) {
+	t.Parallel()
+	database, c := startPostgres(t), newCluster(t)
+	only := c.addRemindedShard(1, database.URL(database.Address))[0]
+	older := copyOf(t, database)
+	fill(t, c.store(), "lost", 10)
+	seen := c.shownMark()
+	must.Pass(t, database.Exec(lockShard+"TRUNCATE placewell_rows"))
+	must.Eventually(t, "the server has seen the shard empty", func() bool {
+		return c.manager.CallRoll(t.Context(), c.shards.ID(0), c.shards.Shards[0])[0].Clock == 0
+	})
+	only.config.Dir = t.TempDir()
+	only.restartOn(older)
+	c.remind(seen, only)
+	c.wantRefusals(c.serving([]*server{only}), anyKey)
+	c.resume(0)
+}

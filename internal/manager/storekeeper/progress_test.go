@@ -111,6 +111,9 @@ func TestEveryLaterLeaderKnowsWhatAShardHasLost(t *testing.T) {
 	seen = seenSince(seen)
 	stop()
 
+	stop = w.serve(t.TempDir())
+	w.leadUntil("the shard has been seen empty", func(k *Keeper) bool { return k.latest().Lost(0) && k.HasLostWrites() })
+	stop()
 	stop = w.serve(old)
 	w.leadUntil("the old disk has stopped the shard", func(k *Keeper) bool { return k.latest().Stopped() != nil && k.HasLostWrites() })
 	stop()

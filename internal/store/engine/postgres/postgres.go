@@ -87,6 +87,7 @@ type Engine struct {
 	cluster    string
 	noFailover bool
 	id         atomic.Pointer[string] // of the database, once it has been reached
+	followers  followers
 	// These are clock.Times.
 	provenUntil, fullUntil, nextTripwire atomic.Int64
 	refusing                             atomic.Bool // the last check found the database unfit

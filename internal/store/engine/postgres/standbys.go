@@ -18,12 +18,14 @@ import (
 // readDurability reads the settings that no session can override, and how far the log is on each disk.
 // Without WAL senders, PostgreSQL ignores the names of standbys and waits for none. It also counts
 // as a standby what could never be promoted: a logical subscriber, whose sender has a database, and
-// a receiver that only archives the log, and so replays nothing.
+// a receiver that only archives the log, and so replays nothing. The primary's position is read before and after theirs.
 const readDurability = `SELECT current_setting('fsync')::bool,
 	CASE WHEN current_setting('max_wal_senders')::int > 0 THEN current_setting('synchronous_standby_names') ELSE '' END,
 	pg_has_role('pg_read_all_stats', 'USAGE'), (pg_current_wal_flush_lsn() - '0/0')::bigint,
-	ARRAY(SELECT (flush_lsn - '0/0')::bigint FROM pg_stat_replication JOIN pg_stat_activity USING (pid)
-		WHERE sync_state IN ('sync', 'quorum') AND datid IS NULL AND flush_lsn IS NOT NULL AND replay_lsn IS NOT NULL)`
+	ARRAY(SELECT ARRAY[(extract(epoch FROM r.backend_start) * 1e6)::bigint + pid, (flush_lsn - '0/0')::bigint, (replay_lsn - '0/0')::bigint]
+		FROM pg_stat_replication r JOIN pg_stat_activity USING (pid)
+		WHERE sync_state IN ('sync', 'quorum') AND datid IS NULL AND flush_lsn IS NOT NULL AND replay_lsn IS NOT NULL),
+	(pg_current_wal_flush_lsn() - '0/0')::bigint`
 
 // askStandbysEvery is the pause between looks at a standby that lacks a part of the log.
 const askStandbysEvery = 200 * time.Microsecond
@@ -72,8 +74,10 @@ func (e *Engine) checkDurability(row pgx.Row) (positions logPositions, err error
 	var (
 		fsync, granted bool
 		names          string
+		reports        [][]int64
+		end            int64
 	)
-	switch err := row.Scan(&fsync, &names, &granted, &positions.primary, &positions.standbys); {
+	switch err := row.Scan(&fsync, &names, &granted, &positions.primary, &reports, &end); {
 	case err != nil:
 		return positions, err
 	case !fsync:
@@ -86,6 +90,11 @@ func (e *Engine) checkDurability(row pgx.Row) (positions logPositions, err error
 		return positions, unfitError{errNoGrant}
 	}
 	positions.needed = standbysNeeded(names)
+	var diverged bool
+	positions.standbys, diverged = e.followers.positions(reports, end)
+	if diverged && !positions.safe(0) {
+		return positions, unfitError{errDiverged}
+	}
 	if !positions.safe(0) {
 		return positions, unfitError{fmt.Errorf("the database has %d of the %d synchronous standbys that it needs; "+
 			"start the standby, or attach another that synchronous_standby_names allows", len(positions.standbys), positions.needed)}
