@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,13 +19,19 @@ import (
 	"github.com/placewell/placewell/internal/manager/admin"
 )
 
-// loggedAfterwards are the commands that must work while the managers can log nothing.
-var loggedAfterwards = []string{"bootstrap", "recover", "restore managers", "backup managers", "backup store", "logs", "profile"}
+// These commands must work while the managers can log nothing. The first kind runs only then.
+var (
+	foundingCommands   = []string{"bootstrap", "restore managers"}
+	leaderlessCommands = []string{"recover", "backup managers", "backup store", "logs", "profile"}
+)
+
+// fileText finds the marks of a file's contents, which may have been given in place of its path.
+var fileText = regexp.MustCompile(`\n|^\s*[{\[]|=\s*["'\d{\[]`)
 
 // secretFlags have values that the audit log leaves out.
 var secretFlags = []string{"caller"}
 
-// endPatience is how long a command that has ended waits to say so.
+// endPatience is how long a command waits to log what it can do without.
 const endPatience = 3 * time.Second
 
 func auditCommand() *cobra.Command {
@@ -59,8 +66,16 @@ func (o operator) audited(cmd *cobra.Command, run func(context.Context, operator
 		return run(ctx, o)
 	}
 	var number uint64
-	line, afterwards := commandLine(cmd, o.args), slices.Contains(loggedAfterwards, name)
-	if !afterwards {
+	line := commandLine(cmd, o.args)
+	switch {
+	case slices.Contains(foundingCommands, name):
+	case slices.Contains(leaderlessCommands, name):
+		soon, cancel := context.WithTimeout(ctx, endPatience)
+		if number, err = o.BeginCommand(soon, line); err != nil {
+			fmt.Fprintln(cmd.ErrOrStderr(), "the audit log cannot take this command yet, so it is logged when it ends")
+		}
+		cancel()
+	default:
 		if number, err = o.BeginCommand(ctx, line); err != nil {
 			return err
 		}
@@ -72,7 +87,7 @@ func (o operator) audited(cmd *cobra.Command, run func(context.Context, operator
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), endPatience)
 	defer cancel()
 	var unlogged error
-	if afterwards {
+	if number == 0 {
 		number, unlogged = o.BeginCommand(ctx, line)
 	}
 	if unlogged = cmp.Or(unlogged, o.EndCommand(ctx, number, result)); unlogged != nil && err == nil {
@@ -106,7 +121,7 @@ func commandLine(cmd *cobra.Command, args []string) string {
 	cmd.Flags().Visit(func(f *pflag.Flag) {
 		switch value := f.Value.String(); {
 		case f.Name == "credential":
-		case slices.Contains(secretFlags, f.Name):
+		case slices.Contains(secretFlags, f.Name), f.Name == "config" && !exists(value):
 			words = append(words, "--"+f.Name+"=...")
 		case value == "true" && f.NoOptDefVal == value:
 			words = append(words, "--"+f.Name)
@@ -122,6 +137,9 @@ func commandLine(cmd *cobra.Command, args []string) string {
 
 func commandWord(text string) string {
 	const longest = 256
+	if fileText.MatchString(text) && !exists(text) {
+		return "..."
+	}
 	text = redact.Credentials(text)
 	if quoted := strconv.Quote(text); text == "" || strings.Contains(text, " ") || quoted != `"`+text+`"` {
 		text = quoted

@@ -13,6 +13,9 @@ func (r *leaderState) dashboard(ctx context.Context, reference string) (admin.Do
 	return dashboard.Render(reference, func() (dashboard.View, error) {
 		shards := r.stores.Replicas(ctx)
 		status, err := r.status(ctx, struct{}{})
+		if err == nil {
+			status, err = showQuotes(ctx, r, status)
+		}
 		status.Store.Explain(shards)
 		status.AddZones(shards...)
 		now := time.Now()

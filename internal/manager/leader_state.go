@@ -202,7 +202,7 @@ func (r *leaderState) commitAs(format records.Format, writes ...records.Write) e
 	if r.ctx.Err() != nil {
 		return outcome.Refused("no longer leading: %w", context.Cause(r.ctx))
 	}
-	err := records.Commit(r.ctx, r.group, r.term, format, writes...)
+	err := records.Commit(r.ctx, r.group, r.term, format, r.sealQuotes(writes)...)
 	if errors.Is(err, outcome.ErrUnknown) {
 		r.end(err)
 	}

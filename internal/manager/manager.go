@@ -147,7 +147,8 @@ func Run(ctx context.Context, config Config) error {
 	lease.Count.Handle(counts, m.ownCountdown)
 	server.Handle(countdownService, []pki.Role{pki.Manager}, counts.Accept)
 	server.Handle(presence.HelloService, []pki.Role{pki.Manager, pki.Store}, m.acceptHello)
-	enrol.Serve(server, m.Authority, m.blocklist)
+	m.serveLatestRevocations(server)
+	enrol.Serve(server, m.Authority, m.learnRevocations)
 	m.Presence.Start(ctx, server, func() replica.Status {
 		status, _ := m.group.Status()
 		return status

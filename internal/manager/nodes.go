@@ -159,6 +159,7 @@ func (s *session) renew(ctx context.Context, request lease.Request) (lease.Grant
 }
 
 func (s *session) tell(_ context.Context, status control.Status) (control.None, error) {
+	markQuotes(&status)
 	s.mu.Lock()
 	s.driver.Leases.Heard(status)
 	s.mu.Unlock()

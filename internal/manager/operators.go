@@ -6,6 +6,7 @@ import (
 
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/auditlog"
+	"github.com/placewell/placewell/internal/manager/quotes"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -22,7 +23,8 @@ func (m *manager) acceptOperator() func(context.Context, rpc.Peer) rpc.Handler {
 		allowed := func(op uint16) bool { return admin.Allows(peer.Role, op) }
 		serve := mux.Only(allowed, admin.Denial(peer.Role))
 		return func(ctx context.Context, op uint16, request, reply []byte) ([]byte, error) {
-			return serve(context.WithValue(ctx, operatorKey{}, peer), op, request, reply)
+			reply, err := serve(context.WithValue(ctx, operatorKey{}, peer), op, request, reply)
+			return quotes.Showing(peer.Role, m.Authority).Encoded(reply), err
 		}
 	}
 }

@@ -121,10 +121,16 @@ func (v *revoker) spread(ctx context.Context) (missed []string) {
 			})
 		}
 	}
-	// A spare manager signs certificates too, so it must know which tokens are revoked.
-	view := v.healer.round.Load().view
-	exchange(v.managers, slices.Concat(v.members(), view.Spares(true)))
-	exchange(v.storeServers, slices.Concat(v.stores.Servers(), view.Spares(false)))
+	// A server with no seat still answers operators.
+	addresses := map[bool][]string{true: v.members(), false: v.stores.Servers()}
+	for address, s := range v.healer.round.Load().view.Servers {
+		dismissed := !s.Manager && v.Credential.Revocations().Count(pki.Named(pki.Store, address)) > 0 && (!s.Up || s.Former != 0)
+		if !dismissed && !slices.Contains(addresses[s.Manager], address) {
+			addresses[s.Manager] = append(slices.Clip(addresses[s.Manager]), address)
+		}
+	}
+	exchange(v.managers, addresses[true])
+	exchange(v.storeServers, addresses[false])
 	calls.Wait()
 	slices.Sort(missed)
 	return missed

@@ -41,6 +41,8 @@ func noteValues(names map[string]string, name string, value any) {
 		if match := userInfo.FindStringSubmatch(v); match != nil {
 			decoded, _ := url.PathUnescape(match[1]) // if it is malformed, nothing can have decoded it
 			spellings = append(spellings, match[1], decoded)
+			// A parser cuts a password at a delimiter that was not escaped, and quotes a part.
+			spellings = append(spellings, strings.FieldsFunc(match[1], func(r rune) bool { return strings.ContainsRune(":/?#[]@%", r) })...)
 		}
 	}
 	for _, spelling := range spellings {

@@ -1,14 +1,17 @@
 package enrol
 
 import (
+	"context"
 	"crypto/rand"
 	"crypto/x509"
 	"encoding/json"
 	"encoding/pem"
+	"errors"
 	"net"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,21 +21,28 @@ import (
 )
 
 func manager(t *testing.T) (*pki.Authority, []string, *rpc.Server) {
-	authority, managers, server, blocklist := emptyManager(t)
-	must.Pass(t, blocklist.Add(nil))
+	authority, managers, server, leaders := emptyManager(t)
+	leaders.Store(new(pki.Revocations))
 	return authority, managers, server
 }
 
-// emptyManager returns one that has not heard from a leader.
-func emptyManager(t *testing.T) (*pki.Authority, []string, *rpc.Server, *Blocklist) {
+// emptyManager returns one that has not heard from a leader, until a leader's list is stored.
+func emptyManager(t *testing.T) (*pki.Authority, []string, *rpc.Server, *atomic.Pointer[pki.Revocations]) {
 	authority := must.Get(pki.NewAuthority())
 	server := &rpc.Server{Credential: must.Get(authority.Issue(pki.Manager, "m"))}
-	blocklist := must.Have(OpenBlocklist(t.TempDir(), server.Credential))(t)
-	Serve(server, authority, blocklist)
+	leaders := new(atomic.Pointer[pki.Revocations])
+	Serve(server, authority, func(context.Context) error {
+		list := leaders.Load()
+		if list == nil {
+			return errors.New("no manager leads")
+		}
+		server.Credential.Revoke(list)
+		return nil
+	})
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { server.Close() })
-	return authority, []string{listener.Addr().String()}, server, blocklist
+	return authority, []string{listener.Addr().String()}, server, leaders
 }
 
 func TestJoinRenewAndRestart(t *testing.T) {

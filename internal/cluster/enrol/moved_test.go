@@ -1,6 +1,7 @@
 package enrol
 
 import (
+	"context"
 	"net"
 	"path/filepath"
 	"testing"
@@ -17,7 +18,7 @@ func TestARenewalFindsTheManagersOfACorrectedFile(t *testing.T) {
 	store := must.Get(m.Join(t.Context()))
 
 	moved, listener := &rpc.Server{Credential: old.Credential}, must.Get(net.Listen("tcp", "127.0.0.1:0"))
-	Serve(moved, authority, must.Have(OpenBlocklist(t.TempDir(), old.Credential))(t)) // A renewal needs no leader.
+	Serve(moved, authority, func(context.Context) error { return nil }) // A renewal needs no leader.
 	go func() { _ = moved.Serve(listener) }()
 	defer moved.Close()
 	old.Close()

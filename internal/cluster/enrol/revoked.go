@@ -28,9 +28,6 @@ const catchUpTime = time.Second
 type Blocklist struct {
 	credential *pki.Credential
 	path       string
-	// added is closed by noteAdded, once a list has been added.
-	added     chan struct{}
-	noteAdded func()
 
 	mu    sync.Mutex
 	saved *pki.Revocations
@@ -44,8 +41,7 @@ type savedList struct {
 
 // OpenBlocklist makes a credential enforce its cluster's revocations that are saved in dir.
 func OpenBlocklist(dir string, credential *pki.Credential) (*Blocklist, error) {
-	b := &Blocklist{credential: credential, path: filepath.Join(dir, "revoked.json"), added: make(chan struct{})}
-	b.noteAdded = sync.OnceFunc(func() { close(b.added) })
+	b := &Blocklist{credential: credential, path: filepath.Join(dir, "revoked.json")}
 	text, err := os.ReadFile(b.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return b, nil
@@ -67,7 +63,6 @@ func OpenBlocklist(dir string, credential *pki.Credential) (*Blocklist, error) {
 // Add enforces more revocations at once, and then saves them.
 func (b *Blocklist) Add(more *pki.Revocations) error {
 	b.credential.Revoke(more)
-	b.noteAdded()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	all := b.credential.Revocations()
@@ -83,17 +78,6 @@ func (b *Blocklist) Add(more *pki.Revocations) error {
 	}
 	b.saved = all
 	return nil
-}
-
-// awaitFirstAdd reports whether a list has been added. It waits a little, so that members join as soon as their cluster is founded.
-func (b *Blocklist) awaitFirstAdd(ctx context.Context) bool {
-	select {
-	case <-b.added:
-		return true
-	case <-time.After(catchUpTime):
-	case <-ctx.Done():
-	}
-	return false
 }
 
 // Serve lets a manager add to the list, and a store read it.

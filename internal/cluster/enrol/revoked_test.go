@@ -36,7 +36,7 @@ func TestSavedRevocationsHoldOnlyInTheirOwnCluster(t *testing.T) {
 
 func TestAOnceRevokedNameCanJoinBeforeTheManagersAreRestored(t *testing.T) {
 	t.Parallel()
-	authority, managers, server, blocklist := emptyManager(t)
+	authority, managers, server, leaders := emptyManager(t)
 	m := Member{File: must.Get(NewFile(authority, pki.Node, managers, time.Hour)), Dir: t.TempDir(), Name: "n1"}
 	stolen := Member{File: must.Get(NewFile(authority, pki.Node, managers, 2*time.Hour)), Dir: t.TempDir(), Name: "n2"}
 	var node *pki.Credential
@@ -48,10 +48,22 @@ func TestAOnceRevokedNameCanJoinBeforeTheManagersAreRestored(t *testing.T) {
 	if _, err := stolen.ask(t.Context(), authority.Anonymous(), pki.Node); !errors.Is(err, outcome.ErrRefused) {
 		t.Errorf("an empty manager answered a token with %v", err)
 	}
-	must.Pass(t, blocklist.Add(new(pki.Revocations).Raised(pki.Named(pki.Node, "n1"), pki.TokenSubject(stolen.File.Token)))) // as the backup says
+	leaders.Store(new(pki.Revocations).Raised(pki.Named(pki.Node, "n1"), pki.TokenSubject(stolen.File.Token))) // as the backup says
 	must.Pass(t, joining.Wait())
 	must.Pass(t, server.Credential.Revocations().Check(node.Identity()))
 	if _, err := stolen.Join(t.Context()); err == nil || !strings.Contains(err.Error(), "token has been revoked") {
 		t.Errorf("a join with the revoked token gave %v", err)
+	}
+}
+
+func TestAManagerThatHasLostItsLeaderTakesNoToken(t *testing.T) {
+	t.Parallel()
+	authority, managers, _, leaders := emptyManager(t)
+	m := Member{File: must.Get(NewFile(authority, pki.Node, managers, time.Hour)), Dir: t.TempDir(), Name: "n1"}
+	leaders.Store(new(pki.Revocations))
+	must.Have(m.ask(t.Context(), authority.Anonymous(), pki.Node))(t)
+	leaders.Store(nil)
+	if _, err := m.ask(t.Context(), authority.Anonymous(), pki.Node); !errors.Is(err, outcome.ErrRefused) {
+		t.Errorf("it answered %v", err)
 	}
 }

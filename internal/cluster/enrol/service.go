@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -23,9 +24,9 @@ type request struct {
 
 var sign = rpc.Op[request, []byte](1)
 
-// Serve signs certificates on a manager. A renewal needs neither a leader nor a quorum. A join with a token is refused until
-// a leader has added to the blocklist, since an empty or outdated manager cannot tell whether the token or the name was revoked.
-func Serve(server *rpc.Server, authority *pki.Authority, blocklist *Blocklist) {
+// Serve signs certificates on a manager. A renewal needs neither a leader nor a quorum. A join with a token is refused unless
+// learn has just fetched the latest revocations, since an empty or outdated manager cannot tell whether the token or the name was revoked.
+func Serve(server *rpc.Server, authority *pki.Authority, learn func(context.Context) error) {
 	server.Handle(service, []pki.Role{"", pki.Node, pki.Store}, func(_ context.Context, peer rpc.Peer) rpc.Handler {
 		mux := rpc.NewMux()
 		sign.Handle(mux, func(ctx context.Context, r request) ([]byte, error) {
@@ -35,7 +36,7 @@ func Serve(server *rpc.Server, authority *pki.Authority, blocklist *Blocklist) {
 			if peer.Role != "" {
 				return authority.Sign(r.Role, r.Name, peer.Generation, r.PublicKey)
 			}
-			if !blocklist.awaitFirstAdd(ctx) {
+			if !learnSoon(ctx, learn) {
 				return nil, outcome.Refused("this manager has not heard from a leader; members join after `placewell bootstrap` or `placewell restore managers`")
 			}
 			revoked := server.Credential.Revocations()
@@ -46,6 +47,18 @@ func Serve(server *rpc.Server, authority *pki.Authority, blocklist *Blocklist) {
 		})
 		return mux.Serve
 	})
+}
+
+// learnSoon tries for a little while, so that members join as soon as their cluster is founded.
+func learnSoon(ctx context.Context, learn func(context.Context) error) bool {
+	ctx, cancel := context.WithTimeout(ctx, catchUpTime)
+	defer cancel()
+	for learn(ctx) != nil {
+		if !sleep.For(ctx, catchUpTime/20) {
+			return false
+		}
+	}
+	return true
 }
 
 // permit lets a token holder join, a member renew its own certificate, and a

@@ -1,0 +1,77 @@
+package e2e
+
+import (
+	"archive/zip"
+	"context"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/enrol"
+	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/testing/knownbug"
+	"github.com/placewell/placewell/internal/transport/pki"
+	"github.com/placewell/placewell/internal/transport/rpc"
+	"github.com/placewell/placewell/internal/trial/local"
+)
+
+func clientOf(t *testing.T, credential string, role pki.Role) *admin.Client {
+	file := must.Have(enrol.Load(credential, role))(t)
+	client := &admin.Client{Dialer: &rpc.Dialer{Credential: must.Get(file.Credential())}, Managers: file.Managers}
+	t.Cleanup(func() { client.Close() })
+	return client
+}
+
+func TestSecretsReachNoViewerBackupOrAuditEntry(t *testing.T) {
+	t.Parallel()
+	const words, password = "the database is away", "Zq7305918264"
+	c := start(t, local.Options{})
+	viewer := c.operatorAs(t, pki.Viewer, "ann")
+	contains(t, c.fails(c.deployment("stuck = true")...), words)
+	c.fails("deploy", probe, "--config", "[front]\ndatabase = \""+password+"\"")
+	c.fails("deploy", "key = \""+password+"\"")
+	for _, m := range c.Managers {
+		m.Kill()
+		must.Pass(t, m.Start())
+	}
+	contains(t, c.ok("history"), "did not start: "+words)
+
+	backup := filepath.Join(t.TempDir(), "managers.zip")
+	c.ok("backup", "managers", backup)
+	archive := must.Have(zip.OpenReader(backup))(t)
+	defer archive.Close()
+	for place, text := range map[string]string{
+		"a viewer's history":   viewer.ok("history") + viewer.ok("status", "--json"),
+		"a viewer's dashboard": string(must.Have(clientOf(t, viewer.credential, pki.Viewer).Dashboard(t.Context(), ""))(t).Body),
+		"the audit log":        c.ok("audit"),
+		"the managers' backup": string(must.Have(fs.ReadFile(archive, "state"))(t)),
+	} {
+		if strings.Contains(text, words) || strings.Contains(text, password) {
+			t.Errorf("%s has a secret", place)
+		}
+	}
+}
+
+func TestACommandThatReadsTheLogsIsAuditedWhileItRuns(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{})
+	background(t, c.command(context.WithoutCancel(t.Context()), "logs", "-f"))
+	must.Eventually(t, "it has an entry", func() bool { return strings.Contains(c.ok("audit"), "logs --follow") })
+}
+
+func TestAClientOfOnesOwnLeavesAnAuditEntry(t *testing.T) {
+	t.Parallel()
+	c := startEmpty(t, local.Options{})
+	client := clientOf(t, c.operatorAs(t, pki.Admin, "own").credential, pki.Admin)
+	must.Have(client.Freeze(t.Context(), true))(t)
+	var wrong error
+	if !slices.ContainsFunc(must.Have(client.Audit(t.Context(), time.Time{}))(t), func(e admin.AuditEntry) bool { return e.Name == "own" }) {
+		wrong = errors.New("it froze placement, and has no entry")
+	}
+	knownbug.Expect(t, "own-client-leaves-no-audit-entry", wrong)
+}

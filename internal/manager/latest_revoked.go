@@ -1,0 +1,35 @@
+package manager
+
+import (
+	"context"
+
+	"github.com/placewell/placewell/internal/transport/pki"
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+// latestService gives a manager the revocations of a leader that has just proved that it leads.
+const latestService = "latest revocations"
+
+var opLatestRevocations = rpc.Op[struct{}, *pki.Revocations](215)
+
+func (m *manager) serveLatestRevocations(server *rpc.Server) {
+	mux := rpc.NewMux()
+	command(m, mux, opLatestRevocations, func(r *leaderState, _ context.Context, _ struct{}) (*pki.Revocations, error) {
+		return r.Credential.Revocations(), nil
+	})
+	server.Handle(latestService, []pki.Role{pki.Manager}, mux.Accept)
+}
+
+// learnRevocations fails unless this manager now knows of every revocation that has been confirmed.
+func (m *manager) learnRevocations(ctx context.Context) error {
+	if leader := m.followed(); leader != "" {
+		latest, err := opLatestRevocations.CallOnce(ctx, m.Dialer, leader, rpc.Target{Role: pki.Manager, Service: latestService}, struct{}{})
+		m.Credential.Revoke(latest)
+		return err
+	}
+	r, err := m.leading()
+	if err != nil {
+		return err
+	}
+	return r.confirm(ctx)
+}

@@ -1,0 +1,52 @@
+package manager
+
+import (
+	"context"
+	"slices"
+
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/notice"
+	"github.com/placewell/placewell/internal/manager/quotes"
+	"github.com/placewell/placewell/internal/manager/records"
+)
+
+// markQuotes marks the program's words in a node's status. Each text has the runtime's own first.
+func markQuotes(status *control.Status) {
+	markNotices(status.Notices)
+	for _, v := range status.Versions {
+		for i := range v.Processes {
+			p := &v.Processes[i]
+			markNotices(p.Notices)
+			p.Problem = quotes.Mark(p.Problem, ": ")
+			if p.LastExit != nil {
+				p.LastExit.Cause = quotes.Mark(p.LastExit.Cause, ": ")
+			}
+			for j := range p.Running {
+				p.Running[j].Down = quotes.Mark(p.Running[j].Down, ": ")
+			}
+		}
+	}
+}
+
+func markNotices(notices []notice.Notice) {
+	for i, n := range notices {
+		separator := ": "
+		if n.Kind == "sweep_failing" {
+			separator = "; "
+		}
+		notices[i].Text = quotes.Mark(n.Text, separator)
+	}
+}
+
+func (r *leaderState) sealQuotes(writes []records.Write) []records.Write {
+	sealed := slices.Clone(writes)
+	for i := range sealed {
+		sealed[i].Edit(quotes.Sealing(r.Authority).Encoded)
+	}
+	return sealed
+}
+
+// showQuotes returns a copy of value as the operator who gave a command may read it.
+func showQuotes[T any](ctx context.Context, r *leaderState, value T) (T, error) {
+	return records.Edited(value, quotes.Showing(operatorOf(ctx).Role, r.Authority).Encoded)
+}
