@@ -15,6 +15,9 @@ func (q *request) deliver(answer *relay.Answer, err error) {
 	if err == nil && !q.gateway.leased(q.version) {
 		err = errLeaseLost
 	}
+	if err == nil && q.predatesLoss() {
+		err = errWritesLost
+	}
 	switch {
 	case q.stream != nil:
 		q.endStream(answer, err)

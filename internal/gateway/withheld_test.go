@@ -1,0 +1,23 @@
+package gateway
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestARequestThatRanWhileWritesWereLostIsNotDone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, napping)
+		r.expect(r.post("/app/0s/", "", "Idempotency-Key", "answered"), 200, "done")
+		running := r.start("/app/2s/")
+		time.Sleep(time.Second)
+		r.WithholdAnswers(true)
+		r.expect(<-running, 504, "unknown")
+		r.expect(r.post("/app/0s/", "", "Idempotency-Key", "answered"), 503, "refused")
+		r.expect(r.post("/app/0s/", "", "Idempotency-Key", "new"), 200, "done")
+		r.WithholdAnswers(false)
+		r.expect(r.post("/app/0s/", "", "Idempotency-Key", "answered"), 200, "done")
+		r.expectRuns(3)
+	})
+}
