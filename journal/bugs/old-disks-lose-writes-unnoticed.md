@@ -11,7 +11,7 @@
   one entry a second while any shard commits. The rows and the managers' state need format 4.
 - **What cannot be noticed:** Take a shard whose disks are copied at 0 ms, just after the managers have asked, and whose servers all die at 100 ms. In one history it commits nothing
   in between, and returns with its own disks. In the other it confirms a write, and returns with the copies. Every server and manager holds the same bytes in both, and the first is an
-  ordinary power cut, after which the shard must serve. The same holds for a database and its only witness, and for any span if the managers' disks go back as well.
+  ordinary power cut, after which the shard must serve. The same holds for a database and its only witness, and for any span if the managers' disks go back as well and every store server restarts. One that runs on gives its last reminder to their next leader.
 - **Weighed, and not built:** The client that was given the confirmation does know better. But its answer names no commit, the instant in it may be that of a batch which rightly
   never committed, and another client may reach the shard first. Logging each commit with the managers before it is confirmed would put them on every write's path.
 - **A wrong turn:** The first draft stored why a shard had stopped in a new flag, which a server of v0.7.0 beside it could not have read.

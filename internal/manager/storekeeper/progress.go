@@ -6,9 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
-	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/store/kv"
@@ -18,9 +16,6 @@ import (
 
 // progressKey hands what one leader has seen of the shards to the next.
 const progressKey = records.Key[map[kv.ShardID]shardProgress]("shard-progress")
-
-// remindEvery is how often each store server is reminded, and asked for its last commit.
-const remindEvery = 250 * time.Millisecond
 
 type shardProgress struct {
 	// Seen is the latest commit that the shard has shown.
@@ -78,6 +73,21 @@ func (p *progress) confirm(shard kv.ShardID, mark kv.Mark) {
 	}
 }
 
+// adopt takes the marks that earlier managers had confirmed, where they are later than those of the present ones.
+func (p *progress) adopt(marks ...kv.Mark) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.shards == nil {
+		p.shards = map[kv.ShardID]shardProgress{}
+	}
+	for _, mark := range marks {
+		if known := p.shards[mark.Shard]; mark.After(known.Seen) {
+			known.Seen = mark
+			p.shards[mark.Shard] = known
+		}
+	}
+}
+
 // advance takes a server's last commit. It reports whether that is news which only the shard can confirm.
 func (p *progress) advance(commit kv.Mark) (unconfirmed bool) {
 	p.mu.Lock()
@@ -122,37 +132,4 @@ func (k *Keeper) logProgress(context.Context) error {
 		return err
 	}
 	return nil // The status shows a full disk, and the next look tries again.
-}
-
-// remindServers runs for the whole term. A silent server delays no other's reminder.
-func (k *Keeper) remindServers() {
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	var busy sync.Map
-	for ; k.ctx.Err() == nil; sleep.For(k.ctx, remindEvery) {
-		shards := k.shards.Load()
-		if shards == nil {
-			continue
-		}
-		for _, i := range shards.Present() {
-			reminder := kv.Reminder{Seen: k.progress.seen(shards.ID(i)), Lasting: k.leader.Upgraded()}
-			for _, address := range shards.Shards[i] {
-				if _, called := busy.LoadOrStore(address, true); !called {
-					calls.Go(func() {
-						defer busy.Delete(address)
-						k.remind(address, reminder)
-					})
-				}
-			}
-		}
-	}
-}
-
-func (k *Keeper) remind(address string, reminder kv.Reminder) {
-	ctx, cancel := context.WithTimeout(k.ctx, tellFor)
-	defer cancel()
-	// A server that does not answer is reported by the healer.
-	if commit, err := k.client.Remind(ctx, address, reminder); err == nil && k.progress.advance(commit) {
-		k.work.Ring()
-	}
 }

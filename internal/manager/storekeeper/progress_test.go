@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"testing"
 
@@ -31,6 +32,7 @@ type watchedShard struct {
 	address   string
 	shards    *kv.Map
 	log       sync.Map
+	client    *kv.Client
 }
 
 func (w *watchedShard) Get(key []byte) ([]byte, io.Closer, error) {
@@ -89,29 +91,52 @@ func (w *watchedShard) leadUntil(what string, holds func(*Keeper) bool) {
 	must.Pass(w.t, k.logProgress(ctx))
 }
 
-func TestEveryLaterLeaderKnowsWhatAShardHasLost(t *testing.T) {
-	w := &watchedShard{t: t, authority: must.Have(pki.NewAuthority())(t), address: "127.0.8.1:0"}
-	present, old := t.TempDir(), t.TempDir()
+// withOldDisk returns a stopped shard, its disk, and an older copy of that. The log has a commit that the copy lacks.
+func withOldDisk(t *testing.T) (w *watchedShard, present, old string, seen kv.Mark) {
+	w = &watchedShard{t: t, authority: must.Have(pki.NewAuthority())(t), address: "127.0.8.1:0"}
+	present, old = t.TempDir(), t.TempDir()
 	stop := w.serve(present)
-	client, first := kv.NewClient(w.dialer(pki.Manager), 1), must.Have((*kv.Map)(nil).Add([]string{w.address}))(t)
-	defer client.Close()
-	must.Pass(t, client.Install(t.Context(), first))
+	w.client = kv.NewClient(w.dialer(pki.Manager), 1)
+	t.Cleanup(w.client.Close)
+	first := must.Have((*kv.Map)(nil).Add([]string{w.address}))(t)
+	must.Pass(t, w.client.Install(t.Context(), first))
 	w.shards = first.Settled()
-	seenSince := func(earlier kv.Mark) (seen kv.Mark) {
-		w.leadUntil("the shard has shown a commit", func(k *Keeper) bool {
-			seen = k.progress.seen(w.shards.ID(0))
-			return seen.Clock != earlier.Clock && !k.HasLostWrites()
-		})
-		return seen
-	}
-	seen := seenSince(kv.Mark{})
+	seen = w.seenSince(kv.Mark{})
 	stop()
 	must.Pass(t, os.CopyFS(old, os.DirFS(present)))
-	stop = w.serve(present)
-	seen = seenSince(seen)
-	stop()
+	defer w.serve(present)()
+	return w, present, old, w.seenSince(seen)
+}
 
-	stop = w.serve(t.TempDir())
+// seenSince returns a mark that the shard has shown since it started again.
+func (w *watchedShard) seenSince(earlier kv.Mark) (seen kv.Mark) {
+	w.leadUntil("the shard has shown a commit", func(k *Keeper) bool {
+		seen = k.progress.seen(w.shards.ID(0))
+		return seen.Clock != earlier.Clock && !k.HasLostWrites()
+	})
+	return seen
+}
+
+func TestManagersThatWentBackWithAShardLearnOfThatFromAnother(t *testing.T) {
+	w, _, old, seen := withOldDisk(t)
+	twoShards := must.Have(w.shards.Add([]string{"other:1"}))(t)
+	var toOther kv.Reminder
+	w.leadUntil("another shard would be told of this one", func(k *Keeper) bool {
+		toOther = k.reminderFor(twoShards, 1)
+		return slices.Contains(toOther.Others, seen)
+	})
+	w.log.Clear()
+	w.serve(old)
+	must.Eventually(t, "the server stands in for the other shard's", func() bool {
+		_, err := w.client.Remind(t.Context(), w.address, toOther)
+		return err == nil
+	})
+	w.leadUntil("the shard has stopped", (*Keeper).HasLostWrites)
+}
+
+func TestEveryLaterLeaderKnowsWhatAShardHasLost(t *testing.T) {
+	w, present, old, seen := withOldDisk(t)
+	stop := w.serve(t.TempDir())
 	w.leadUntil("the shard has been seen empty", func(k *Keeper) bool { return k.latest().Lost(0) && k.HasLostWrites() })
 	stop()
 	stop = w.serve(old)
@@ -119,5 +144,5 @@ func TestEveryLaterLeaderKnowsWhatAShardHasLost(t *testing.T) {
 	stop()
 	w.leadUntil("the silent shard still counts as lacking writes", (*Keeper).HasLostWrites)
 	w.serve(present)
-	seenSince(seen)
+	w.seenSince(seen)
 }

@@ -2,7 +2,8 @@
 //
 //	storekeeper.go  installs shards and raises their floors
 //	watch.go        keeps the shard map true to the shards
-//	progress.go     remembers how far each shard has come, and reminds its servers
+//	progress.go     remembers how far each shard has come
+//	reminders.go    reminds the shards' servers of that
 //	seals.go        keeps the catalog of schemas true to the records
 //	histories.go    keeps a copy of the tables' fields in the store
 //	backup.go       gives out the plan of the continuous backup

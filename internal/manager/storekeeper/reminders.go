@@ -1,0 +1,77 @@
+package storekeeper
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/fanout"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+const (
+	// remindEvery is how often each store server is reminded, and asked for its last commit.
+	remindEvery = 250 * time.Millisecond
+	// neighbours is how many other shards each reminder tells of.
+	neighbours = 3
+)
+
+// remindServers runs for the whole term. A silent server delays the others' reminders only in the first round.
+func (k *Keeper) remindServers() {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	var busy sync.Map
+	for recalled := false; k.ctx.Err() == nil; sleep.For(k.ctx, remindEvery) {
+		shards := k.shards.Load()
+		if shards == nil {
+			continue
+		}
+		if !recalled {
+			k.recallReminders(shards)
+			recalled = true
+		}
+		for _, i := range shards.Present() {
+			reminder := k.reminderFor(shards, i)
+			for _, address := range shards.Shards[i] {
+				if _, called := busy.LoadOrStore(address, true); !called {
+					calls.Go(func() {
+						defer busy.Delete(address)
+						k.remind(address, reminder)
+					})
+				}
+			}
+		}
+	}
+}
+
+// recallReminders learns what earlier leaders have told the servers, since the log may have gone back in time.
+func (k *Keeper) recallReminders(shards *kv.Map) {
+	ctx, cancel := context.WithTimeout(k.ctx, tellFor)
+	defer cancel()
+	recall := func(address string) (kv.Reminder, error) { return k.client.Recall(ctx, address) }
+	for _, earlier := range fanout.Answers(slices.Concat(shards.Shards...), recall) {
+		k.progress.adopt(append(earlier.Others, earlier.Seen)...)
+	}
+}
+
+func (k *Keeper) reminderFor(shards *kv.Map, shard int) kv.Reminder {
+	reminder := kv.Reminder{Seen: k.progress.seen(shards.ID(shard)), Lasting: k.leader.Upgraded()}
+	present := shards.Present()
+	at := slices.Index(present, shard)
+	others := slices.Concat(present[at+1:], present[:at])
+	for _, other := range others[:min(len(others), neighbours)] {
+		reminder.Others = append(reminder.Others, k.progress.seen(shards.ID(other)))
+	}
+	return reminder
+}
+
+func (k *Keeper) remind(address string, reminder kv.Reminder) {
+	ctx, cancel := context.WithTimeout(k.ctx, tellFor)
+	defer cancel()
+	// A server that does not answer is reported by the healer.
+	if commit, err := k.client.Remind(ctx, address, reminder); err == nil && k.progress.advance(commit) {
+		k.work.Ring()
+	}
+}
