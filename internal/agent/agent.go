@@ -86,10 +86,11 @@ type Agent struct {
 	instants kv.Clock
 	// samplers is indexed by route.
 	samplers []timing.Sampler
-	lease    processLease
-	notices  notice.Board
-	signals  signals
-	runners  taskRunners
+	// serving is a second lease, which only background work needs.
+	lease, serving processLease
+	notices        notice.Board
+	signals        signals
+	runners        taskRunners
 
 	recursions recursions
 	// jobs maps the *heartbeat of each job that runs to the notice.Subject that names it.
@@ -138,12 +139,14 @@ func New(config Config) *Agent {
 		}
 	}
 	a.lease.init()
+	a.serving.init()
+	a.ServeUntil(0)
 	a.workload.detached.doors = map[int]moduleDoor{}
 	a.notices.Changed = config.Changed
 	a.stopping, a.stop = context.WithCancel(context.Background())
 	a.versionState.Store(newVersionState(a.stopping, config.Version))
 	a.instants = kv.ClockOf(config.Store)
-	a.data = txn.WatchQueues(&leasedStore{config.Store, a.instants, &a.lease}, &a.notices)
+	a.data = txn.WatchQueues(&leasedStore{config.Store, a.instants, a}, &a.notices)
 	a.session = table.NewSession(table.Config{
 		Store: a.data, Version: config.Version, Gate: a.gate, Begun: beginOperation, Author: a.authorOf, TaskClock: config.TaskDriver.Clock(),
 	})

@@ -1,7 +1,9 @@
 package agent
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -47,8 +49,12 @@ func (l *processLease) init() {
 }
 
 // Lease lets the agent work until the given instant.
-func (a *Agent) Lease(until clock.Time) {
-	l := &a.lease
+func (a *Agent) Lease(until clock.Time) { a.lease.set(until) }
+
+// ServeUntil stops background work at the given instant, until a later call allows it again. With 0 there is no such instant.
+func (a *Agent) ServeUntil(until clock.Time) { a.serving.set(cmp.Or(until, math.MaxInt64)) }
+
+func (l *processLease) set(until clock.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.check() // a renewal must not hide a lapse that a pause kept the timer from seeing

@@ -2,7 +2,10 @@ package agent
 
 import (
 	"context"
+	"slices"
+	"time"
 
+	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
@@ -11,7 +14,7 @@ import (
 type leasedStore struct {
 	kv.Store
 	kv.Clock
-	lease *processLease
+	agent *Agent
 }
 
 // Swap implements kv.Store.
@@ -28,9 +31,24 @@ func (s *leasedStore) Step(ctx context.Context, w kv.Write, step kv.Step) (kv.An
 
 // tie leaves out what no floor refuses either, such as a read or an abort.
 func (s *leasedStore) tie(w *kv.Write) {
-	if w.Version != 0 {
-		w.Lease = s.lease.term.Load()
+	if w.Version == 0 {
+		return
 	}
+	term := s.agent.lease.term.Load()
+	if w.Lease = term; slices.ContainsFunc(s.agent.onlyModules, s.agent.host.Holds) {
+		w.Lease = exclusiveTerm{term}
+	}
+}
+
+// exclusiveTerm is the kv.ExclusiveLease of a process that has a module's only replica.
+type exclusiveTerm struct{ *leaseTerm }
+
+func (t exclusiveTerm) Left() time.Duration {
+	left := t.of.end().Sub(clock.Now())
+	if t.Lapsed() {
+		return -time.Hour // What was read may be a later term's.
+	}
+	return left
 }
 
 // LikelyOwner implements kv.Locator.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"testing"
 
+	"github.com/placewell/placewell"
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/store/kv"
@@ -47,5 +48,15 @@ func TestEveryWriteBelongsToTheLeaseUnderWhichItBegan(t *testing.T) {
 				t.Errorf("%s could be sent again after a lapse", name)
 			}
 		}
+	}
+}
+
+func TestTheLeaseOfAProcessWithAnOnlyReplicaIsExclusive(t *testing.T) {
+	store := leaseSpy{memory.New(), make(chan kv.Lease, 100)}
+	p := start(t, store, module(inner, write, placewell.MaxReplicas(1)))
+	p.run(stage(control.Alone), 0)
+	must.Pass(t, call(p.ctx))
+	if lease, exclusive := (<-store.leases).(kv.ExclusiveLease); !exclusive || lease.Left() <= 0 {
+		t.Error("its write could land at any time")
 	}
 }

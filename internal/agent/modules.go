@@ -170,6 +170,21 @@ type backgroundRun struct {
 }
 
 func (t *backgroundRun) attempt(ctx context.Context) (lapsed bool, err error) {
+	if t.Tasks {
+		return t.attemptUnderLease(ctx) // A runner asks its node before each claim.
+	}
+	if !t.agent.serving.await(ctx) || !t.agent.lease.valid() {
+		return true, nil
+	}
+	term := t.agent.serving.term.Load()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	defer term.ctx.AfterFunc(stop)()
+	lapsed, err = t.attemptUnderLease(ctx)
+	return lapsed || term.Lapsed(), err
+}
+
+func (t *backgroundRun) attemptUnderLease(ctx context.Context) (lapsed bool, err error) {
 	a := t.agent
 	f := a.outside(ctx, t.e, t.module)
 	defer f.scope.end()

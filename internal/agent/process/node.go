@@ -211,6 +211,7 @@ func (m *member) apply(old, now control.ProcessOrders) {
 	orders := now.Versions[0]
 	// A version that was replaced while its lease had lapsed must not work again for even a moment.
 	m.unlessStopping(m.agent.StepDown, orders)
+	m.agent.ServeUntil(now.ServesUntil)
 	m.agent.Lease(now.LeasedUntil)
 	m.reportEvery.Store(int64(now.ReportEvery))
 	if len(old.Credential) > 0 && string(now.Credential) != string(old.Credential) {

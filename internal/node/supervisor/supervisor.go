@@ -281,7 +281,9 @@ func (s *Supervisor) processOrders(v *version, sl *slot) control.ProcessOrders {
 	}
 	orders := s.orders
 	orders.Sequence, orders.Versions = 0, []control.VersionOrders{own}
-	return control.ProcessOrders{Orders: orders, LeasedUntil: s.leasedUntil(v, sl), Credential: s.config.Credential.Encode()}
+	return control.ProcessOrders{
+		Orders: orders, LeasedUntil: s.leasedUntil(v, sl), ServesUntil: servesUntil(s.rights, own), Credential: s.config.Credential.Encode(),
+	}
 }
 
 // stage returns the stage that a version's processes are told. The manager says Serving

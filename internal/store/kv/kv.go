@@ -72,12 +72,6 @@ type Write struct {
 	Guess bool
 }
 
-// A Lease is an unbroken time in which a writer may write.
-type Lease interface {
-	// Lapsed reports whether that time is over. It goes by the clock, since a timer is late after a pause.
-	Lapsed() bool
-}
-
 // Expiry limits how long a record is kept. The zero value keeps it for ever.
 type Expiry struct {
 	// After TrimAfter, if it is set, only the first TrimTo bytes remain. A new Generation trims the record at once.

@@ -144,6 +144,7 @@ func (o *operation) send(p *path) (answer Answer, err error) {
 	if o.ticketed && o.Try == 0 {
 		o.Issued = p.description.Time // No copy is in doubt, so the ticket may have a new date.
 	}
+	o.LandBy = p.landBy(o.Lease)
 	o.Waits = o.blocked && o.Try == 0 // A write in doubt keeps its ticket, and so holds up the client's later writes.
 	o.Instant = o.client.instantFor(p)
 	if first := o.deadline.IsZero(); first && o.ticketed && p.via == 0 && l.relays.offered.Load() {
