@@ -241,6 +241,8 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 		switch misdirected := checkShard(j.ctx, batch.View, j.request.Epoch); {
 		case j.ctx.Err() != nil:
 			j.end(errGone)
+		case j.request.Late():
+			j.end(kv.ErrLate)
 		case misdirected != nil:
 			j.end(misdirected)
 		case batch.Stopped() && !j.whileStopped:

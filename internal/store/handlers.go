@@ -110,6 +110,7 @@ func (s *server) await(ctx context.Context, _ struct{}) (kv.Description, error) 
 	if err != nil {
 		return d, outcome.Refused("not serving: %s", err.Error())
 	}
+	d.Stopwatch = kv.Stopwatch()
 	d.Blank = d.Database != "" && d.Holder.Shard == 0
 	if group, ok := s.engine.(replicated); ok {
 		status := group.Status()

@@ -97,6 +97,8 @@ type ProcessOrders struct {
 	Orders
 	// LeasedUntil is when the process must stop working.
 	LeasedUntil clock.Time
+	// ServesUntil, if set, is when the next cut may come, and so when its background work must stop.
+	ServesUntil clock.Time `cbor:",omitempty"`
 	// Yield lists modules whose successors are waiting. A process that is stopping closes them ahead of the others.
 	Yield []int `cbor:",omitempty"`
 	// Credential is the process's, encoded by package pki. It is renewed.

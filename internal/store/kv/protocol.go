@@ -56,6 +56,8 @@ type Description struct {
 	Receipts bool
 	// Time, in the reply to OpAwait, is a date for Ticket.Issued.
 	Time uint64
+	// Stopwatch, in the reply to OpAwait, is a reading of the server's own clock. One of release.Previous gives none.
+	Stopwatch uint64 `cbor:",omitempty"`
 	// Instant, in the reply to OpAwait, is the shard's.
 	Instant Instant `cbor:",omitempty"`
 }
@@ -122,6 +124,8 @@ type Request struct {
 	Instant Instant
 	Ticket
 	Write
+	// LandBy, if set, is the server's Stopwatch after which this copy must not be applied. It needs an Instant.
+	LandBy uint64
 	// Step, if set, says what to do with the Write.
 	Step *Step
 	// A request that meets a lock is Blocked at once, unless it Waits for a while first. One
@@ -183,7 +187,9 @@ func (r *Request) Append(buf []byte) []byte {
 		buf = field.AppendUints(buf, r.Holder, r.Issued)
 	}
 	buf = r.Instant.appendIfSet(buf)
-	if r.Instant != 0 && r.Work > 0 {
+	if r.Instant != 0 && r.LandBy != 0 {
+		buf = field.AppendUints(buf, uint64(r.Work), r.LandBy)
+	} else if r.Instant != 0 && r.Work > 0 {
 		buf = field.AppendUints(buf, uint64(r.Work))
 	}
 	return buf
@@ -198,7 +204,7 @@ func (r *Request) Parse(b []byte) (err error) {
 	var hasStep bool
 	in.Flags(&r.Always, &r.Delete, &r.Queue, &r.Guess, &r.Waits, &hasStep)
 	r.If, r.Version, r.Expiry, r.Value = in.Uint(), in.Uint(), readExpiry(&in), in.Bytes()
-	r.Holder, r.Issued, r.Work, r.Step = 0, 0, 0, nil
+	r.Holder, r.Issued, r.Work, r.LandBy, r.Step = 0, 0, 0, 0, nil
 	if hasStep {
 		r.Step, err = readStep(&in)
 	}
@@ -208,6 +214,9 @@ func (r *Request) Parse(b []byte) (err error) {
 	r.Instant = readInstant(&in, in.More())
 	if in.More() {
 		r.Work = time.Duration(in.Uint())
+	}
+	if in.More() {
+		r.LandBy = in.Uint()
 	}
 	return cmp.Or(err, in.End(), r.Validate())
 }
