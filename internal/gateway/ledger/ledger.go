@@ -164,6 +164,13 @@ func (l *Ledger) Release(a *Attempt) {
 		return
 	}
 	a.release()
+	l.endBehind(func(limit time.Duration) {
+		_ = l.writeUntilDecided(&l.life, a, limit) // nobody is left to tell
+	})
+}
+
+// endBehind waits for releaseWait for a write that ends an attempt, and then lets it go on for its limit.
+func (l *Ledger) endBehind(write func(limit time.Duration)) {
 	done := make(chan struct{})
 	l.mu.Lock()
 	if l.life.Err() != nil {
@@ -177,7 +184,7 @@ func (l *Ledger) Release(a *Attempt) {
 	}
 	l.behind.Go(func() {
 		defer close(done)
-		_ = l.writeUntilDecided(&l.life, a, limit) // nobody is left to tell
+		write(limit)
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		l.releases--
