@@ -22,11 +22,16 @@ type booking struct {
 	attempt *Attempt
 	// lose, if set, makes the outcome of the commit unknown. It says whether the commit arrives.
 	lose func() (arrives bool)
+	// downUntil is when the store takes steps again.
+	downUntil time.Time
 }
 
 var bookingRecord = kv.Key{Space: "bookings", Name: "b"}
 
 func (b *booking) Step(ctx context.Context, w kv.Write, step kv.Step) (kv.Answer, error) {
+	if time.Now().Before(b.downUntil) {
+		return kv.Answer{}, outcome.Refused("no leader")
+	}
 	if step.Kind != kv.StepCommit || b.lose == nil {
 		return b.Store.Step(ctx, w, step)
 	}
@@ -141,4 +146,13 @@ func begin(ctx context.Context, l *Ledger, fingerprint Fingerprint) (*Attempt, V
 	attempt := l.NewAttempt(Key("", "k"), fingerprint, 0)
 	attempt.MakeAtomic()
 	return l.ClaimFor(ctx, attempt)
+}
+
+func TestAnAbortIsStoredOnceTheStoreIsBack(t *testing.T) {
+	withBooking(t, func(_ *testing.T, b *booking) {
+		b.downUntil = time.Now().Add(1500 * time.Millisecond)
+		b.ledger.Abort(b.attempt, AppendDecision(nil, b, &kv.Decision{Keys: []kv.Key{bookingRecord}}), 1, abortedAnswer)
+		time.Sleep(3 * time.Second)
+		b.wantEnd(false)
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/sleep"
@@ -77,11 +78,19 @@ func (l *Ledger) learnDecision(ctx context.Context, a *Attempt, cause error) err
 }
 
 // Abort ends an atomic attempt that will not be committed. It frees the keys of the decision, which may be nil,
-// and stores an answer that says why. If that fails, the transaction expires, and the claim's own answer stands.
+// and stores an answer that says why. If the store stays out of reach, the transaction expires, and the claim's own answer stands.
 func (l *Ledger) Abort(a *Attempt, decision []byte, version uint64, answer []byte) {
 	d, _ := parseDecision(l.store, decision) // A key that is not locked does no harm.
 	a.settle(version, answer)
-	ctx := l.newWriteContext(&l.life, releaseWait)
-	defer ctx.finish()
-	_ = a.txn.Commit(ctx, l.store, kv.Decision{Keys: d.Keys, Writes: []kv.Write{a.next()}, Discard: true})
+	discard := kv.Decision{Keys: d.Keys, Writes: []kv.Write{a.next()}, Discard: true}
+	l.endBehind(func(limit time.Duration) {
+		ctx := l.newWriteContext(&l.life, limit)
+		defer ctx.finish()
+		for backoff := newBackoff(); ; {
+			err := a.txn.Commit(ctx, l.store, discard)
+			if err == nil || errors.Is(err, kv.ErrAborted) || !sleep.For(ctx, backoff.Next()) {
+				return
+			}
+		}
+	})
 }
