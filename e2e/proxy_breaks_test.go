@@ -86,3 +86,20 @@ func TestHAProxyDoesNotServeAsRoot(t *testing.T) {
 		t.Errorf("its user ids are %v", users)
 	}
 }
+
+// Node's fetch would take the connection's end for the stream's.
+func TestProxiesDoNotAnnounceACloseWithAStream(t *testing.T) {
+	t.Parallel()
+	needProxies(t)
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.(http.Flusher).Flush() }))
+	defer gateway.Close()
+	client := &http.Client{Transport: new(http.Transport)}
+	defer client.CloseIdleConnections()
+	for _, url := range startProxies(t, gateway.URL, gateway.URL, gateway.URL) {
+		response, err := client.Get(url)
+		must.Pass(t, err)
+		if response.Body.Close(); response.Close {
+			t.Errorf("%s says that it will close the connection", url)
+		}
+	}
+}

@@ -46,12 +46,11 @@ func TestProxiesPassLargeHeadsAndRefuseHTTP10(t *testing.T) {
 
 // A machine that loses power closes nothing, and the proxies' own timeouts are over a day.
 func TestProxiesProbeSilentGateways(t *testing.T) {
-	for setting, file := range map[string]string{
-		"\n    option srvtcpka\n": "haproxy.cfg", ":8080 tcp-ut 25s\n": "haproxy.cfg",
-		"\n    proxy_socket_keepalive on;": "nginx.conf", " net.ipv4.tcp_retries2=6": "nginx.conf",
-	} {
-		if !strings.Contains(string(must.Get(os.ReadFile("../deploy/"+file))), setting) {
-			t.Errorf("%s lacks %q", file, setting)
+	for file, probes := range map[string]string{"haproxy.cfg": "\n    option srvtcpka\n", "nginx.conf": "\n    proxy_socket_keepalive on;"} {
+		for _, setting := range []string{probes, " net.ipv4.tcp_retries2=6"} {
+			if !strings.Contains(string(must.Get(os.ReadFile("../deploy/"+file))), setting) {
+				t.Errorf("%s lacks %q", file, setting)
+			}
 		}
 	}
 }

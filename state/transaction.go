@@ -38,7 +38,7 @@ var ErrTooLarge = txn.ErrTooLarge
 // or a nested body has written and then fails, the whole transaction fails, even if the error is ignored.
 // So it does after a write that cannot be made, and after a Put or Delete that would lose the change of a goroutine beside it.
 func Atomically(ctx context.Context, body func(ctx context.Context) error) error {
-	return table.Atomically(agent.Lasting(ctx), body)
+	return agent.AsOneStep(ctx, func() error { return table.Atomically(agent.Lasting(ctx), body) })
 }
 
 // Flush waits for the writes that returned at once because they are in a transaction: Put, Delete, Give and

@@ -75,3 +75,36 @@ func (r *request) noteAbandoned() {
 		}
 	}
 }
+
+// hasListedSteps reports whether a step is under way that the handler's return might leave unknown.
+func (r *request) hasListedSteps() bool {
+	list := r.cancellables.Load()
+	if list == nil {
+		return false
+	}
+	list.mu.Lock()
+	defer list.mu.Unlock()
+	for step := list.first; step != nil; step = step.next {
+		if step.ctx.Done() != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// excuseTheRest is called as a handler or method in a transaction returns. The transaction accounts for its own steps,
+// and the program has put any others outside it, so their cancellation is no reason to abort.
+func (r *request) excuseTheRest() {
+	r.noteAbandoned()
+	r.excused = true
+	r.finish()
+}
+
+// AsOneStep runs work of several steps, which is in doubt between them too.
+func AsOneStep(ctx context.Context, work func() error) error {
+	if f := frameOf(ctx); f != nil && f.scope.request.mayBeLeftBehind() && ctx.Err() == nil {
+		defer f.scope.request.listStep(ctx).unlist()
+		defer f.scope.request.noteAbandoned()
+	}
+	return work()
+}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/transport/relay"
 )
 
 // An answer that says that the work was not done invites a repeat, so it must give way to unknown if any of the work
@@ -67,4 +68,11 @@ func (w *response) overruled() (bool, error) {
 		return true, errMayHideUnknown
 	}
 	return (r.unknown.Load() || r.leftRunning.Load()) && !w.Streaming() && w.reportsError(), nil
+}
+
+// wouldEndTooSoon reports whether a flush could give the client a whole answer, which nothing can take back, while a step may yet end unknown.
+func (w *response) wouldEndTooSoon() bool {
+	r := w.scope.request
+	whole := w.status >= http.StatusOK && !relay.BodyAllowed(w.status) || w.Header().Get("Content-Length") != ""
+	return whole && !w.Streaming() && !w.isRead() && !r.succeeded.Load() && r.hasListedSteps()
 }

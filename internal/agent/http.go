@@ -242,7 +242,7 @@ func (w *response) Flush() { _ = w.FlushError() }
 
 func (w *response) FlushError() error {
 	// An answer that may give way to unknown waits for the handler's return.
-	if w.scope.request.inDoubt() && !w.Streaming() && (w.reportsError() || w.mayHideUnknown()) {
+	if w.scope.request.inDoubt() && !w.Streaming() && (w.reportsError() || w.mayHideUnknown()) || w.wouldEndTooSoon() {
 		return nil
 	}
 	if strings.HasPrefix(w.Header().Get("Content-Type"), "text/event-stream") {

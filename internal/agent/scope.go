@@ -43,6 +43,8 @@ type request struct {
 	recursive bool
 	// answers is set if it is a handler or a method, whose caller is told an outcome.
 	answers bool
+	// excused is set by excuseTheRest, before over.
+	excused bool
 	// over is set once its task, handler or method has returned, and endedAfter is then how many looks a drain had begun.
 	over       atomic.Bool
 	endedAfter atomic.Uint32
@@ -64,7 +66,13 @@ type request struct {
 }
 
 // SawUnknown implements outcome.Witness.
-func (r *request) SawUnknown() { r.unknown.Store(true) }
+func (r *request) SawUnknown() {
+	if r.over.Load() && r.excused {
+		r.leftRunning.Store(true)
+	} else {
+		r.unknown.Store(true)
+	}
+}
 
 // scope is the work of one request that has one deadline, cancellation and set of
 // metadata. It ends with its parent, with the lease, and when end is called.

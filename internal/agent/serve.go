@@ -189,6 +189,9 @@ func (a *Agent) admit(ctx context.Context, e *versionState, edge *traffic.Edge, 
 	// The scope ends first, so that nothing that heeds it can begin once the calls have been counted.
 	late := ctx.Err()
 	lasted = s.own.Err() == nil
+	if s.txn != nil {
+		s.request.excuseTheRest()
+	}
 	s.end()
 	s.request.finish()
 	return ending{

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"reflect"
 	"sync"
 	"time"
@@ -33,7 +34,7 @@ const (
 
 var (
 	errBadTime    = errors.New("bad time")
-	errNoSuchZone = errors.New("a *time.Location travels by its name, and the zone database lacks this one")
+	errNoSuchZone = errors.New("a *time.Location travels by its name, and this machine's zone database lacks it or has other rules for it")
 )
 
 // timeCustom returns the custom for a type of package time, or one defined as it.
@@ -67,23 +68,51 @@ func decodeTime(data []byte) (time.Time, error) {
 		return time.Time{}, errBadTime
 	}
 	seconds, nanos := binary.LittleEndian.Uint64(data), binary.LittleEndian.Uint32(data[8:])
-	return time.Unix(int64(seconds), int64(nanos)).In(location), nil
+	t := time.Unix(int64(seconds), int64(nanos)).In(location)
+	if data[instantSize] == zoneNamed {
+		// A machine's own zone database comes before the program's, and may have other rules than the sender's.
+		sent := int(int32(binary.LittleEndian.Uint32(data[instantSize+1:])))
+		if _, offset := t.Zone(); offset != sent {
+			t = t.In(time.FixedZone(location.String(), sent))
+		}
+	}
+	return t, nil
 }
 
 func appendLocation(buf []byte, l *time.Location) ([]byte, error) {
 	if l == nil {
 		return append(buf, zoneNone), nil
 	}
-	encoded := zoneOf(time.Unix(0, 0).In(l)).append(buf)
+	z := zoneOf(time.Unix(0, 0).In(l))
+	if z.kind == zoneNamed {
+		z.offset = digestOfRules(l)
+	}
+	encoded := z.append(buf)
 	_, err := decodeLocation(encoded[len(buf):])
 	return encoded, err
+}
+
+// digestOfRules sums up a zone's offsets from 2000 to 2037. A location sends it in place of an offset.
+func digestOfRules(l *time.Location) (digest int32) {
+	last := math.MinInt
+	for t := time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC).In(l); !t.IsZero() && t.Year() < 2037; {
+		if _, offset := t.Zone(); offset != last {
+			digest, last = (digest*31+int32(t.Unix()))*31+int32(offset), offset
+		}
+		_, end := t.ZoneBounds()
+		if !end.IsZero() && !end.After(t) { // On a leap year's last day, package time gives the day's start.
+			end = t.Add(24 * time.Hour)
+		}
+		t = end
+	}
+	return digest
 }
 
 // decodeLocation refuses a zone whose rules cannot be found, since no one offset stands for them.
 func decodeLocation(data []byte) (*time.Location, error) {
 	location, err := decodeZone(data)
 	if err == nil && data[0] == zoneNamed {
-		if _, found := loadedZones.Load(location.String()); !found {
+		if _, found := loadedZones.Load(location.String()); !found || uint32(digestOfRules(location)) != binary.LittleEndian.Uint32(data[1:]) {
 			return nil, fmt.Errorf("%w: %q", errNoSuchZone, location)
 		}
 	}

@@ -39,9 +39,8 @@ type server struct {
 	weight        int
 }
 
-// line declares the server. It has a tcp-ut of its own, since HAProxy 2.6 takes none from default-server.
 func (s server) line() string {
-	return fmt.Sprintf("    server %s %s weight %d tcp-ut 25s", s.name, s.address, s.weight)
+	return fmt.Sprintf("    server %s %s weight %d", s.name, s.address, s.weight)
 }
 
 // backendsOf returns everyGateway, and then the routes' backends in the order in which they must be tried.
