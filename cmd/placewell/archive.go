@@ -68,7 +68,7 @@ func endingInTarget(count int) cobra.PositionalArgs {
 func startBackupCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "start TARGET", Short: "Back the store up continuously, so that it can be restored to any second", Args: endingInTarget(1)}
 	cmd.Long = cmd.Short + ".\nRun it again to change the target, its keys or the retention.\n\n" + targetHelp
-	retention := cmd.Flags().Duration("retention", 7*24*time.Hour, "how far back the store can be restored")
+	retention := cmd.Flags().Duration("retention", 7*24*time.Hour, "how far back the store can be restored; without the flag, a longer retention stays")
 	return operate(cmd, func(ctx context.Context, o operator) error {
 		if *retention < time.Minute {
 			return errors.New("--retention must be at least 1m")
@@ -87,7 +87,8 @@ func startBackupCommand() *cobra.Command {
 		if err := opened.Claim(ctx, archive.Owner{Cluster: o.Dialer.Credential.Cluster(), Store: store.Map().Store()}); err != nil {
 			return err
 		}
-		if err := o.PlanBackup(ctx, kv.BackupPlan{Target: target, Retention: *retention}); err != nil {
+		plan := kv.BackupPlan{Target: target, Retention: *retention, AtLeastAsBefore: !cmd.Flags().Changed("retention")}
+		if err := o.PlanBackup(ctx, plan); err != nil {
 			return err
 		}
 		return o.awaitBackup(ctx)

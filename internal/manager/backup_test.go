@@ -1,6 +1,7 @@
 package manager_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -89,7 +90,7 @@ func TestALostShardAgesTheBackupAndHoldsBackItsPruning(t *testing.T) {
 		first := b.startBackup(briefRetention)
 		b.eventually("the first instant is pruned", func() bool { return !b.catalog().Restores(first) })
 		lose()
-		time.Sleep(5 * briefRetention)
+		time.Sleep(7 * briefRetention) // The next pruning is 30 s after the last.
 		latest := b.catalog().Latest()
 		b.equal(len(b.catalog().At(latest)), 2)
 		for range 2 {
@@ -145,6 +146,7 @@ func TestRestoredManagersDoNotShortenTheRetention(t *testing.T) {
 				}
 				time.Sleep(8 * briefRetention)
 				b.equal(b.catalog().Restores(at), true)
+				b.wantShipping(true)
 				b.wantProblem("backup start")
 			})
 		})
@@ -186,15 +188,26 @@ func TestAForgottenStoreStopsShippingUnlessARehearsalForgotIt(t *testing.T) {
 func TestAMendedTargetIsSoonNoProblem(t *testing.T) {
 	simulateBackup(t, func(b *backedUp) {
 		b.startBackup(briefRetention)
-		away := filepath.Join(b.TempDir(), "away")
-		b.ok(os.Rename(b.target.Location, away))
-		time.Sleep(briefRetention)
-		b.wantProblem("no backup can be read")
-		b.ok(b.PlanBackup(b.Context(), kv.BackupPlan{Target: b.target, Retention: time.Hour}))
+		files, away := filepath.Join(b.target.Location, b.catalog()[0].Name, "files"), filepath.Join(b.TempDir(), "away")
+		b.ok(errors.Join(os.Rename(files, files+"-away"), os.WriteFile(files, nil, 0o600)))
+		time.Sleep(briefRetention * 3 / 4) // A base fails.
+		b.ok(errors.Join(os.Remove(files), os.Rename(files+"-away", files), os.Rename(b.target.Location, away)))
 		time.Sleep(2 * time.Second)
+		b.wantProblem("shard 1")
 		b.ok(os.Rename(away, b.target.Location))
 		time.Sleep(4 * time.Second)
 		b.equal(b.status().Store.Backup.Problem, "")
+	})
+}
+
+func TestADefaultRetentionShortensNone(t *testing.T) {
+	simulateBackup(t, func(b *backedUp) {
+		b.startBackup(1000 * time.Hour)
+		for range 2 {
+			b.ok(b.PlanBackup(b.Context(), kv.BackupPlan{Target: b.target, Retention: time.Hour, AtLeastAsBefore: true}))
+			b.equal(b.status().Store.Backup.Retention, "1000h0m0s")
+			b.ok(b.PlanBackup(b.Context(), kv.BackupPlan{}))
+		}
 	})
 }
 

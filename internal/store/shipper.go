@@ -37,7 +37,9 @@ type latestPlan struct{ atomic.Pointer[kv.BackupPlan] }
 // Store ignores an order that is older than the one it has, as from managers that have gone back in time.
 func (l *latestPlan) Store(plan *kv.BackupPlan) {
 	for old := l.Load(); old == nil || !precedes(*plan, old.Given); old = l.Load() {
-		if l.CompareAndSwap(old, plan) {
+		// Managers that doubt a plan may have older keys than those with which it was first given.
+		doubted := old != nil && old.Given == plan.Given && plan.InForce == 0
+		if doubted || l.CompareAndSwap(old, plan) {
 			return
 		}
 	}
@@ -132,7 +134,7 @@ func (s *shipper) run(ctx context.Context) {
 // pause commits the order to stop, so that no server carries out an earlier one, and the replicas keep no log for the backup.
 func (s *shipper) pause(ctx context.Context, was kv.BackupProgress) {
 	p := was
-	p.Plan, p.Target, p.Retention, p.Base, p.Damage = s.plan.Given, "", 0, 0, ""
+	p.Plan, p.Target, p.Base, p.Damage = s.plan.Given, "", 0, ""
 	p.Chain, p.Paused, p.Origin = "", cmp.Or(was.Chain, was.Paused), cmp.Or(was.Origin, was.Chain)
 	if p != was {
 		_ = s.change(ctx, func(b *shard.Batch) { b.NoteProgress(p) }) // The next tick tries again.

@@ -26,6 +26,8 @@ const (
 	backupKey = records.Key[storedPlan]("backup-plan")
 	// doubtedPlanKey is set from a restore of the managers until every shard has shown that it knows no later order.
 	doubtedPlanKey = records.Key[bool]("backup-plan-doubted")
+	// unwitnessedPlanKey is set too if no shard was obeying the plan. One that takes it from these managers then proves nothing.
+	unwitnessedPlanKey = records.Key[bool]("backup-plan-unwitnessed")
 )
 
 var (
@@ -33,7 +35,7 @@ var (
 	errOtherKey     = errors.New("it was started under another manager.json; run `placewell backup start` with an empty target")
 	errTakenBack    = errors.New("it was stopped when the store was forgotten; run `placewell backup start` again")
 	errLaterOrder   = errors.New("the managers have lost its last order, so nothing is pruned, and a server that restarts ships nothing; run `placewell backup start` again")
-	errDoubtedOrder = errors.New("the managers were restored, and no shard has confirmed that this was the last order; run `placewell backup start` again")
+	errDoubtedOrder = errors.New("the managers were restored, and may have lost its last order, so nothing is pruned; run `placewell backup start` again")
 )
 
 type storedPlan struct {
@@ -43,8 +45,9 @@ type storedPlan struct {
 	// Plan has no secret key. Sealed is that key, under the managers' credential.
 	Plan   kv.BackupPlan
 	Sealed []byte
-	// Stop is the date of an order to stop, and Plan is then zero.
-	Stop kv.Instant `cbor:",omitempty"`
+	// Stop is the date of an order to stop, and Retention that of the plan which it ended. Plan is then zero.
+	Stop      kv.Instant    `cbor:",omitempty"`
+	Retention time.Duration `cbor:",omitempty"`
 	// Servers are those that were last given the plan.
 	Servers []string `cbor:",omitempty"`
 	// Forgotten has the servers of forgotten stores that are yet to be told to stop, each with the date of that order.
@@ -81,13 +84,20 @@ func (k *Keeper) PlanBackup(ctx context.Context, plan kv.BackupPlan) (none struc
 	}
 	// The date just after an order's is kept for the stop that follows if its store is forgotten.
 	given := max(kv.InstantOf(time.Now()), old.given()+2, lastOrder(topology).Plan+2)
-	next := storedPlan{Stop: given, Forgotten: old.Forgotten}
-	if !plan.Stops() {
-		next.Store, next.Sealed, next.Stop = shards.Store(), k.leader.Authority.Seal([]byte(plan.Target.SecretKey)), 0
-		plan.Target.SecretKey = ""
-		next.Plan, next.Servers = kv.BackupPlan{Given: given, Target: plan.Target, Retention: plan.Retention}, slices.Concat(shards.Shards...)
+	retention := max(old.Plan.Retention, old.Retention, lastOrder(topology).Retention)
+	if plan.AtLeastAsBefore {
+		plan.Retention = max(plan.Retention, retention)
 	}
-	return none, k.leader.Commit(backupKey.Set(next), doubtedPlanKey.Delete())
+	next := storedPlan{Stop: given, Retention: retention, Forgotten: old.Forgotten}
+	if !plan.Stops() {
+		sealed := k.leader.Authority.Seal([]byte(plan.Target.SecretKey))
+		plan.Target.SecretKey = ""
+		next = storedPlan{
+			Store: shards.Store(), Plan: kv.BackupPlan{Given: given, Target: plan.Target, Retention: plan.Retention}, Sealed: sealed,
+			Servers: slices.Concat(shards.Shards...), Forgotten: old.Forgotten,
+		}
+	}
+	return none, k.leader.Commit(backupKey.Set(next), doubtedPlanKey.Delete(), unwitnessedPlanKey.Delete())
 }
 
 // lastOrder returns the progress of a shard that knows of no earlier order than any other.
@@ -101,44 +111,48 @@ func lastOrder(topology *kv.Topology) (last kv.BackupProgress) {
 }
 
 // backupPlan returns the last order that the managers or a shard know of, which is zero if there is none.
-// An error says why it cannot be given out.
+// An error says why the operator must give it again.
 func (k *Keeper) backupPlan(topology *kv.Topology) (kv.BackupPlan, error) {
 	now := kv.InstantOf(time.Now()) // It is read first, in case the process is paused.
 	doubted, err1 := doubtedPlanKey.Get(k.leader.Log())
 	stored, err2 := backupKey.Get(k.leader.Log())
 	plan, last := stored.Plan, lastOrder(topology)
-	obeys := func(in kv.Inspection) bool { return in.Backup.Plan == plan.Given && in.Backup.Chain != "" }
+	outdated := last.Plan > stored.given()
 	switch err := errors.Join(err1, err2); {
 	case err != nil:
 		return kv.BackupPlan{}, err
 	case !plan.Stops() && last.Plan == plan.Given+1:
 		return plan, errTakenBack
-	case last.Plan > stored.given() && last.Stopped():
+	case outdated && last.Stopped():
 		return kv.BackupPlan{Given: last.Plan}, nil
-	case last.Plan > stored.given():
+	case outdated && (plan.Stops() || last.Target != plan.Target.Location):
 		target := kv.BackupTarget{Location: cmp.Or(last.Target, "an unknown target")}
 		return kv.BackupPlan{Given: last.Plan, Target: target, Retention: last.Retention}, errLaterOrder
 	case plan.Stops():
 		return kv.BackupPlan{Given: stored.Stop}, nil
 	case stored.Store != topology.Map.Store():
 		return plan, errOtherStore
+	case outdated:
+		plan.Given, plan.Retention = last.Plan, last.Retention
 	}
 	secret, err := k.leader.Authority.Unseal(stored.Sealed)
-	switch {
-	case err != nil:
+	if err != nil {
 		return plan, errOtherKey
-	case !doubted:
-		plan.InForce = now
-	case !slices.ContainsFunc(topology.Shards, obeys):
-		return plan, errDoubtedOrder
 	}
 	plan.Target.SecretKey = string(secret)
+	if doubted || outdated {
+		return plan, errDoubtedOrder
+	}
+	plan.InForce = now
 	return plan, nil
 }
 
+// shipsDespite reports whether a plan is given out although backupPlan returned err. Shipping destroys nothing, and to wait might.
+func shipsDespite(err error) bool { return err == nil || errors.Is(err, errDoubtedOrder) }
+
 // checkBackedUp refuses a new shard that would end the continuous backup, given one of its servers.
 func (k *Keeper) checkBackedUp(ctx context.Context, next *kv.Map, server string) error {
-	if plan, err := k.backupPlan(&kv.Topology{Map: next}); !plan.Stops() && err == nil {
+	if plan, err := k.backupPlan(&kv.Topology{Map: next}); !plan.Stops() && shipsDespite(err) {
 		if d, _ := k.client.Describe(ctx, server); d.Database != "" { // It has just answered a probe.
 			return errors.New("a PostgreSQL shard cannot be part of the continuous backup; run `placewell backup stop` first")
 		}
@@ -152,7 +166,7 @@ func (k *Keeper) unshippedLeaver(topology *kv.Topology) int {
 	plan, err := k.backupPlan(topology)
 	for _, i := range topology.Map.Present() {
 		p := topology.Shards[i].Backup
-		if backedUp := !plan.Stops() && (err == nil || p.Chain != ""); backedUp && !p.Ended && topology.Map.Spans(i) == nil {
+		if backedUp := !plan.Stops() && (shipsDespite(err) || p.Chain != ""); backedUp && !p.Ended && topology.Map.Spans(i) == nil {
 			return i
 		}
 	}
@@ -196,7 +210,7 @@ func (k *Keeper) spreadBackupPlan(ctx context.Context) error {
 	if topology.Map == nil {
 		return nil
 	}
-	if plan, err := k.backupPlan(topology); err == nil && plan.Given != 0 { // Status shows the error.
+	if plan, err := k.backupPlan(topology); shipsDespite(err) && plan.Given != 0 && (err == nil || anyHeard(topology)) { // Status shows the error.
 		for _, address := range slices.Concat(topology.Map.Shards...) {
 			// A server that is away needs no plan, and a shard that has none shows in the backup's age.
 			calls.Go(func() { _ = k.client.PlanBackup(ctx, address, plan) })
@@ -212,11 +226,14 @@ func (k *Keeper) followStore(topology *kv.Topology) (map[string]kv.Instant, erro
 	defer k.backup.planning.Unlock()
 	doubted, err1 := doubtedPlanKey.Get(k.leader.Log())
 	old, err2 := backupKey.Get(k.leader.Log())
-	if err := errors.Join(err1, err2); err != nil || topology.Map != k.shards.Load() {
+	if err := errors.Join(err1, err2); err != nil {
 		return nil, err
 	}
 	if doubted {
-		return nil, k.confirmPlan(topology)
+		return nil, k.confirmPlan(topology, old.Plan)
+	}
+	if topology.Map != k.shards.Load() {
+		return old.Forgotten, nil
 	}
 	next := old
 	next.Forgotten = map[string]kv.Instant{}
@@ -241,15 +258,24 @@ func (k *Keeper) followStore(topology *kv.Topology) (map[string]kv.Instant, erro
 	return next.Forgotten, k.leader.Commit(backupKey.Set(next))
 }
 
-// confirmPlan ends the doubt about a plan that a shard obeys, once all have answered and none knows better.
-func (k *Keeper) confirmPlan(topology *kv.Topology) error {
-	if topology.Map == nil || topology.Silence() != "" {
-		return nil
-	}
-	if plan, err := k.backupPlan(topology); err == nil && !plan.Stops() {
+// confirmPlan ends the doubt about a plan that a shard was obeying already, once all have answered and none knows better.
+// It must be called before the plan is given out.
+func (k *Keeper) confirmPlan(topology *kv.Topology, plan kv.BackupPlan) error {
+	unwitnessed, err := unwitnessedPlanKey.Get(k.leader.Log())
+	obeys := func(in kv.Inspection) bool { return in.Backup.Plan == plan.Given && in.Backup.Chain != "" }
+	switch {
+	case err != nil || unwitnessed || plan.Stops() || !anyHeard(topology):
+		return err
+	case !slices.ContainsFunc(topology.Shards, obeys):
+		return k.leader.Commit(unwitnessedPlanKey.Set(true))
+	case topology.Silence() == "" && lastOrder(topology).Plan == plan.Given:
 		return k.leader.Commit(doubtedPlanKey.Delete())
 	}
 	return nil
+}
+
+func anyHeard(topology *kv.Topology) bool {
+	return slices.ContainsFunc(topology.Shards, kv.Inspection.Answered)
 }
 
 // PermitCopy serves admin.OpPermitCopy.

@@ -42,6 +42,8 @@ type BackupPlan struct {
 	// InForce is when the managers last knew it to be the latest order, or 0. The retention
 	// counts back from then, so a server that no longer hears from them deletes nothing more.
 	InForce Instant `cbor:",omitempty"`
+	// AtLeastAsBefore tells the managers that Retention is only a default, which must not shorten that of the last plan.
+	AtLeastAsBefore bool `cbor:",omitempty"`
 }
 
 // Stops reports whether p orders no backup.
