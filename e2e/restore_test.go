@@ -93,3 +93,34 @@ func TestOlderManagersTakeNothingFromTheStore(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplacedServerThatReturnsDoesNotBlockARestore(t *testing.T) {
+	t.Parallel()
+	for _, from := range []string{"store.backup", "target"} {
+		t.Run(from, func(t *testing.T) {
+			t.Parallel()
+			c := startEmpty(t, local.Options{})
+			old, spare := c.Shards[0][0], c.spares("store", "a")[0]
+			c.awaitState(admin.ServerSpare, spare)
+			c.awaitSettled()
+			old.Kill()
+			c.ok("replace", old.Address, spare.Address)
+			c.ok("backup", "store", "store.backup")
+			must.Pass(t, os.Mkdir(filepath.Join(c.dir, "target"), 0o700))
+			c.ok("backup", "start", "target")
+			must.Eventually(t, "the backup is whole", func() bool { return !c.status().Store.Backup.Copying })
+
+			members := []*local.Member{spare, c.Shards[0][1], c.Shards[0][2]}
+			c.wipe(members...)
+			must.Eventually(t, "the managers miss the shard", func() bool { return c.status().Store.Fault != "" })
+			must.Pass(t, old.Start())
+			must.Eventually(t, "the replaced server has seated an empty one", func() bool {
+				return slices.ContainsFunc(c.status().Shards[0], func(r admin.Replica) bool { return r.State == "catching up" })
+			})
+			c.ok("restore", "store", from, "--accept-data-loss")
+			if problem := c.status().Store.Problem(); problem != "" {
+				t.Error(problem)
+			}
+		})
+	}
+}

@@ -42,13 +42,16 @@ func restoreStoreCommand() *cobra.Command {
 }
 
 func (o operator) restoreFile(ctx context.Context, file io.ReadSeeker, acceptLoss bool) error {
-	return o.restoreStore(ctx, func(store *kv.Client) error {
-		if !acceptLoss {
-			if err := restore.CheckNothingLost(ctx, store); err != nil {
-				return err
-			}
+	return o.restoreStore(ctx, func(store *kv.Client) (err error) {
+		if acceptLoss {
+			err = patiently(ctx, func(ctx context.Context) error { return o.FoundEmptiedShards(ctx, store.Map()) })
+		} else {
+			err = restore.CheckNothingLost(ctx, store)
 		}
-		err := o.RestoreStore(ctx, store, file)
+		if err != nil {
+			return err
+		}
+		err = o.RestoreStore(ctx, store, file)
 		return o.report(err, "the file has no write or idempotency key from after it was taken, so a retry of a later request runs again")
 	})
 }

@@ -154,7 +154,7 @@ func (o Operator) checkHealth(ctx context.Context, addresses []string, excused s
 // Bootstrap founds a group. Every member must be running and empty, with the
 // same Config.Members. It returns once one leads and all are healthy.
 func Bootstrap(ctx context.Context, dialer *rpc.Dialer, role pki.Role, members []string) error {
-	return Operator{dialer, role, members}.found(ctx, nil, nil, true)
+	return Operator{dialer, role, members}.found(ctx, founding{}, nil, true)
 }
 
 // Restore founds a group, like Bootstrap, with the state in a backup. If first
@@ -163,22 +163,23 @@ func (o Operator) Restore(ctx context.Context, backup io.Reader, first []byte) e
 	if backup == nil {
 		return errors.New("no backup to restore")
 	}
-	return o.found(ctx, backup, first, true)
+	return o.found(ctx, founding{Anew: true, First: first}, backup, true)
 }
 
 // Form is Bootstrap for members that may have been started with another list or none, as spares are.
 // The caller must be the only source of lists, or two groups could claim one member.
-func (o Operator) Form(ctx context.Context) error { return o.found(ctx, nil, nil, false) }
+func (o Operator) Form(ctx context.Context) error { return o.found(ctx, founding{}, nil, false) }
 
-// FormFrom is Form, with the state in a backup.
+// FormFrom is Form, with the state in a backup, which may be nil. Like Restore, it takes
+// members that hold nothing even if a replaced replica has given them seats in their former group.
 func (o Operator) FormFrom(ctx context.Context, backup io.Reader) error {
-	return o.found(ctx, backup, nil, false)
+	return o.found(ctx, founding{Anew: true}, backup, false)
 }
 
 // AwaitEmpty waits until every member runs, and fails unless Bootstrap can found their group.
-func (o Operator) AwaitEmpty(ctx context.Context) error { return o.awaitEmpty(ctx, true) }
+func (o Operator) AwaitEmpty(ctx context.Context) error { return o.awaitEmpty(ctx, true, false) }
 
-func (o Operator) awaitEmpty(ctx context.Context, listed bool) error {
+func (o Operator) awaitEmpty(ctx context.Context, listed, anew bool) error {
 	if err := consensus.CheckAddresses(o.Members); err != nil {
 		return err
 	}
@@ -188,7 +189,7 @@ func (o Operator) awaitEmpty(ctx context.Context, listed bool) error {
 			switch {
 			case d.Status.Unreachable:
 				waiting = outcome.Refused("every member must be running, and %s gave %s", d.Status.Address, d.Status.Waiting)
-			case d.Status.Bootstrapped:
+			case d.Status.Bootstrapped && (!anew || !d.Status.Unclaimed()):
 				return fmt.Errorf("%w: %s belongs to it", ErrBootstrapped, d.Status.Address)
 			case listed && !slices.Equal(d.Configured, members):
 				return fmt.Errorf("%s was started with the members %v, not %v", d.Status.Address, d.Configured, members)
@@ -198,14 +199,15 @@ func (o Operator) awaitEmpty(ctx context.Context, listed bool) error {
 	})
 }
 
-func (o Operator) found(ctx context.Context, backup io.Reader, first []byte, listed bool) error {
-	if err := o.awaitEmpty(ctx, listed); err != nil {
+func (o Operator) found(ctx context.Context, f founding, backup io.Reader, listed bool) error {
+	if err := o.awaitEmpty(ctx, listed, f.Anew); err != nil {
 		return err
 	}
 	members := sorted(o.Members)
+	f.Restore, f.Members = backup != nil, members
 	// Always the same member founds, so two attempts at once cannot make two groups.
 	if err := o.on(ctx, members[0], func(conn *rpc.Conn) error {
-		stream, err := opFound.Open(ctx, conn, founding{backup != nil, first, members})
+		stream, err := opFound.Open(ctx, conn, f)
 		if err != nil {
 			return err
 		}

@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 func wantError(t *testing.T, err error, text string) {
@@ -218,12 +217,10 @@ func TestAReplacedReplicaDoesNotBlockARestore(t *testing.T) {
 	must.Pass(t, c.operator().Backup(c.ctx, &backup))
 	c.wipe(c.members...)
 	c.awaitWaiting(c.members[0], "heard from "+old.address)
-	knownbug.Expect(t, "replaced-replica-blocks-restore", c.operator().Restore(c.ctx, bytes.NewReader(backup.Bytes()), nil))
-
-	// The remedy that the members name works.
-	c.stop(old)
-	c.wipe(c.members...)
 	must.Pass(t, c.operator().Restore(c.ctx, &backup, nil))
+	if old.status().Applied == 0 {
+		t.Error("the replaced replica has lost its state")
+	}
 }
 
 func TestReplaceRefusesAnotherNameForTheNewMember(t *testing.T) {

@@ -51,6 +51,8 @@ type description struct {
 }
 
 type founding struct {
+	// Anew lets the replica give up an unclaimed seat.
+	Anew    bool   `cbor:",omitempty"`
 	Restore bool   // a backup follows on the stream
 	First   []byte // a command to apply before any other
 	// Members is nil from an operator of v0.6.0, who means Config.Members.
@@ -131,7 +133,14 @@ func (g *Group) found(ctx context.Context, f founding) (struct{}, error) {
 	}
 	return struct{}{}, g.stage(backup, func(staged *statedb.Staged) error {
 		var empty bool
-		if err := g.with(func(c *consensus.Core) { empty = !c.Status().Bootstrapped; g.founding = empty }); err != nil {
+		begin := func(c *consensus.Core) {
+			if f.Anew && c.MayLeaveSeat() {
+				g.leaveSeat()
+			}
+			empty = !g.core.Status().Bootstrapped
+			g.founding = empty
+		}
+		if err := g.with(begin); err != nil {
 			return err
 		} else if !empty {
 			return ErrBootstrapped

@@ -1,11 +1,13 @@
-# A replaced replica blocked a restore, and nothing named it
+# A replaced replica blocked a restore
 
 - **Found by:** a model testing backups and recovery on a real cluster.
 - **How it showed:** A shard's servers were started empty, joined the replaced replica's group at its hello, and the restore asked for them to be
   started empty.
-- **Cause:** An empty replica takes a seat from any sender.
-- **Fix:** It now names a sender that it was not started with, and says what to do. The restore and `status` show that.
-- **Cost:** The restore still fails until that replica is stopped.
-- **Test:** `TestAnEmptyReplicaNamesTheStrangerThatSeatedIt`.
-- **Notes:** Ignoring such a sender would stop an empty member with an outdated list from finding the only survivor of its group. The empty
-  members cannot tell the two apart, and neither can restored managers, so the refusal stays. `TestAReplacedReplicaDoesNotBlockARestore` is expected to fail.
+- **Cause:** An empty replica takes a seat from any sender, and a restore needed members with no seat.
+- **Fix:** A restore takes members that have neither a state nor a leader. The first gives up its seat and founds the new group, whose leader then
+  claims the others. The replaced replica's disk is not touched. Until a restore is ordered, the members name the sender, and `status` shows that.
+- **Cost:** None.
+- **Test:** `TestAReplacedReplicaDoesNotBlockARestore`, which was an expected failure, `TestAReplacedServerThatReturnsDoesNotBlockARestore` and
+  `TestAnEmptyReplicaNamesTheStrangerThatSeatedIt`.
+- **Notes:** The first fix only named the sender. Ignoring it would stop an empty member with an outdated list from finding the only survivor of its
+  group, and the members cannot tell the two apart. An operator's restore is the order that they lacked.

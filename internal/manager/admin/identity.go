@@ -24,7 +24,7 @@ func (c *Client) Home() *enrol.Home {
 func (c *Client) leaveCluster(ctx context.Context) error {
 	c.Dialer.Credential.SetMembership(pki.Visitor(0))
 	for _, s := range c.group(pki.Manager, slices.Concat(c.Managers, c.Remembered.Members)).Statuses(ctx) {
-		if s.Bootstrapped {
+		if !s.Unclaimed() {
 			return fmt.Errorf("%w: %s belongs to it", replica.ErrBootstrapped, s.Address)
 		}
 	}
@@ -44,14 +44,15 @@ func (c *Client) checkStopped(ctx context.Context, state []byte) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrBadBackup, err)
 	}
-	managers := at.Roster.Addresses
+	managers := slices.Clone(at.Roster.Addresses)
 	for address, server := range servers {
 		if server.Manager && !slices.Contains(managers, address) {
 			managers = append(managers, address)
 		}
 	}
 	for _, s := range c.group(pki.Manager, managers).Statuses(ctx) {
-		if s.Group == at.Roster.Group {
+		// One that was replaced, or has no state, keeps no cluster alive.
+		if s.Group == at.Roster.Group && (s.Leader != "" || s.Applied > 0 && slices.Contains(at.Roster.Addresses, s.Address)) {
 			return fmt.Errorf("the manager %s of the backup's cluster still runs; to take that cluster's place and its store, first stop every "+
 				"old manager for good; to restore beside it, as in a rehearsal, add --forget-shards", s.Address)
 		}

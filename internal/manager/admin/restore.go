@@ -3,9 +3,12 @@ package admin
 import (
 	"context"
 	"io"
+	"slices"
 
 	"github.com/placewell/placewell/internal/cluster/schema"
+	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -55,4 +58,19 @@ func (c *Client) BackUpStore(ctx context.Context, store *kv.Client, w io.Writer)
 		}
 		return complete, err
 	})
+}
+
+// FoundEmptiedShards founds each shard anew whose servers all hold nothing, and wait in vain for a replaced replica's group.
+func (c *Client) FoundEmptiedShards(ctx context.Context, m *kv.Map) error {
+	for _, servers := range m.Shards {
+		group := c.group(pki.Store, servers)
+		statuses := group.Statuses(ctx)
+		seated := slices.ContainsFunc(statuses, func(s replica.Status) bool { return s.Bootstrapped })
+		if seated && !slices.ContainsFunc(statuses, func(s replica.Status) bool { return s.Unreachable || !s.Unclaimed() }) {
+			if err := group.FormFrom(ctx, nil); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

@@ -17,16 +17,16 @@ func (c *Core) adrift() bool {
 	return c.node != nil && c.last.Index == 0 && c.leaderless() && c.now-c.election.hadLeader > forsakenTicks
 }
 
-// mayLeaveSeat also requires that no work be under way, so that the caller can replace this Core.
-func (c *Core) mayLeaveSeat() bool {
+// MayLeaveSeat reports whether the replica has an unclaimed seat and no work under way, so that the caller can replace this Core.
+func (c *Core) MayLeaveSeat() bool {
 	return c.node != nil && c.last.Index == 0 && c.leaderless() && len(c.disk.writes) == 0 && !c.disk.installing
 }
 
 // Forsaken reports whether the caller should replace this Core by an empty one, since its group has fallen silent.
-func (c *Core) Forsaken() bool { return c.mayLeaveSeat() && c.now-c.heardGroup > forsakenTicks }
+func (c *Core) Forsaken() bool { return c.MayLeaveSeat() && c.now-c.heardGroup > forsakenTicks }
 
 // ClaimedBy reports whether the caller should replace this Core by an empty one, and give e to that. Another group's
 // leader claims it at once. A group with no leader may need it for a ballot, and gets its turn once this one has had its own.
 func (c *Core) ClaimedBy(e Envelope) bool {
-	return e.Group != c.group && c.mayLeaveSeat() && (c.adrift() || e.kind == kindRaft && isFromLeader(e.Raft.GetType()))
+	return e.Group != c.group && c.MayLeaveSeat() && (c.adrift() || e.kind == kindRaft && isFromLeader(e.Raft.GetType()))
 }

@@ -128,7 +128,7 @@ func (r *Store) group(servers []string) replica.Operator {
 }
 
 // inspector does not wait for a shard that has empty servers and no leader, as one that an interrupted restore
-// has half emptied. It gives that as both empty and used, since its other servers may have records.
+// has half emptied. It gives that as empty, and as used too if its other servers may have records.
 func (r *Store) inspector(ctx context.Context) kv.Inspector {
 	return func(want kv.ShardID, servers []string) kv.Inspection {
 		in := r.Client.Inspector(ctx)(want, servers)
@@ -139,7 +139,7 @@ func (r *Store) inspector(ctx context.Context) kv.Inspector {
 		empty := func(s replica.Status) bool { return s.Applied == 0 }
 		mayServe := func(s replica.Status) bool { return s.Unreachable || s.Leading }
 		if slices.ContainsFunc(statuses, empty) && !slices.ContainsFunc(statuses, mayServe) {
-			return kv.Inspection{Empty: true, Used: true}
+			return kv.Inspection{Empty: true, Used: len(slices.DeleteFunc(statuses, empty)) > 0}
 		}
 		return in
 	}
@@ -237,7 +237,7 @@ func (r *Store) install(ctx context.Context, m *kv.Map, i int, c *shardCopy) err
 // vacate asks again until all are empty at once, since one that has started empty may join those that have not yet.
 func (r *Store) vacate(ctx context.Context, group replica.Operator) error {
 	for end := time.Now().Add(settleWithin); ; {
-		left := slices.DeleteFunc(group.Statuses(ctx), func(s replica.Status) bool { return !s.Bootstrapped && !s.Unreachable })
+		left := slices.DeleteFunc(group.Statuses(ctx), func(s replica.Status) bool { return s.Unclaimed() && !s.Unreachable })
 		// The managers are asked after the servers, and each server is told which group to
 		// leave. So however late this order arrives, it empties no group of a later restore.
 		if err := r.enter(ctx, kv.Replacing); err != nil || len(left) == 0 {
