@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
@@ -77,5 +79,34 @@ func TestAStoreThatIsTakenBackKeepsItsLongerExpiry(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		c.equal(c.hasUser(), true)
 		c.mentions(c.tryDeploy(keeping(0, "string")), "the field Card is stored as int")
+	})
+}
+
+func TestASurveyDoesNotHoldUpTheCopyOfTheHistories(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c := startCluster(t, 1, 1, shortLease)
+		c.addStore()
+		c.deployAll(withCard(""))
+		store := c.storeClient()
+		seal := func() []byte { return store.Inspect(t.Context(), store.Map().Shards[0]).Seal }
+		// A survey that finds a record which is news to the managers lasts a second longer.
+		claim := sealed{Known: true, Holds: schema.Holdings{"table0": {{schema.Numbered(0)}}}}
+		_, _, err := store.Swap(t.Context(), kv.Write{Key: kv.Key{Space: "table0"}, Value: []byte{3, 0, 0, 0xa0}, Always: true, Version: 1})
+		c.ok(err)
+		c.ok(store.Reseal(t.Context(), 0, seal(), must(records.Encode(claim))(t)))
+		c.eventually("a survey has begun", func() bool {
+			claim = must(records.Decode[sealed](seal()))(t)
+			return claim.Survey != 0 && claim.Histories != nil
+		})
+		mark := claim.Survey
+		claim.Histories = nil
+		c.ok(store.Reseal(t.Context(), 0, seal(), must(records.Encode(claim))(t)))
+		c.ok(c.AwaitShards(t.Context()))
+		c.eventually("the histories are copied again", func() bool {
+			claim = must(records.Decode[sealed](seal()))(t)
+			return claim.Histories != nil
+		})
+		c.equal(claim.Survey, mark)
+		c.eventually("the survey has ended", func() bool { return !c.status().Store.Reading })
 	})
 }

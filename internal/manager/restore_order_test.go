@@ -97,8 +97,13 @@ func TestWorkOfSeveralStepsFailsInAnotherGeneration(t *testing.T) {
 	})
 }
 
-// sealed is the part of a seal that has the tables' fields and expiries.
-type sealed struct{ Histories map[string]schema.History }
+// sealed is what a shard's seal says.
+type sealed struct {
+	Known     bool
+	Holds     schema.Holdings
+	Survey    uint64
+	Histories map[string]schema.History
+}
 
 func (c *cluster) sealOfBackup() []byte {
 	var file bytes.Buffer

@@ -9,7 +9,7 @@
 - **Fix:** The seals get a version's new fields and longer expiries while it starts, and its cut waits for that on every shard that serves. A seal
   names the latest version, and managers whose log lacks it count as restored. Each page of expiry reads the date, confirms the lead and the expiry,
   and then deletes only what was due at that date.
-- **Cost:** A quorum round for each page of expiry. A deploy that adds a field waits for a commit on each shard, and for any survey that is under way.
+- **Cost:** A quorum round for each page of expiry. A deploy that adds a field waits for a commit on each shard.
   If such a deploy is dropped by a restore or a generation, its fields and its longer expiry stay in the catalog.
 - **Test:** `TestManagersThatLoseACutStillLearnItsFieldsAndExpiry`, `TestAnOldDiskOfTheManagersDoesNotBringBackAShorterExpiry` and
   `TestAPassOfExpiryEndsWithItsLeaderOrItsLimit`.

@@ -219,9 +219,6 @@ func (k *Keeper) AwaitCatalog(ctx context.Context, request rollout.Request) (dou
 
 // audit reads the tables that are in dispute, and corrects the log and the seals.
 func (k *Keeper) audit(ctx context.Context) error {
-	if err := k.syncHistories(ctx); err != nil {
-		return err
-	}
 	before := k.leader.Rollouts()
 	if topology := k.latest(); topology == nil || unsealable(topology) != "" || !inDispute(topology, before) {
 		return nil
@@ -238,7 +235,11 @@ func (k *Keeper) audit(ctx context.Context) error {
 		return nil
 	}
 	shards, mark := slices.Clone(topology.Shards), rand.Uint64()
-	if err := k.reseal(ctx, shards, func(old seal) seal { old.Survey = mark; return old }); err != nil {
+	err = k.reseal(ctx, shards, func(old seal) seal { old.Survey = mark; return old })
+	if errors.Is(err, kv.ErrSealBroken) {
+		return nil // Histories were copied just then, and the next look begins again.
+	}
+	if err != nil {
 		return err
 	}
 	found, err := k.survey(ctx, topology, before)
@@ -249,6 +250,15 @@ func (k *Keeper) audit(ctx context.Context) error {
 	// that sweep has been undone, they must be seen to stop before they ask again.
 	if !before.Data.Promised().Covers(found) && !before.Restored && !sleep.For(ctx, lookEvery) {
 		return ctx.Err()
+	}
+	// Histories may have been copied to the seals meanwhile, which leaves the mark.
+	if topology, err = k.Discover(ctx); err != nil {
+		return err
+	}
+	for i, in := range topology.Shards[:min(len(shards), len(topology.Shards))] {
+		if sealOf(in).Survey == mark {
+			shards[i] = in
+		}
 	}
 
 	k.leader.Deciding.Lock()

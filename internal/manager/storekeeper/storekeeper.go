@@ -134,6 +134,7 @@ func (k *Keeper) Run() {
 	jobs.Go(func() { k.persist("raising the store's version floor", &k.work, k.raiseFloor) })
 	jobs.Go(func() { k.persist("checking the store's shards", &k.work, k.watch) })
 	jobs.Go(func() { k.persist("moving slots", &k.discovered, k.install) })
+	jobs.Go(func() { k.persist("copying the tables' fields to the store", &k.discovered, k.syncHistories) })
 	jobs.Go(func() { k.persist("reading the store's schemas", &k.discovered, k.audit) })
 	jobs.Go(func() { k.persist("giving out the backup's plan", &k.work, k.spreadBackupPlan) })
 	jobs.Go(func() { k.persist("logging how far the shards have come", &k.discovered, k.logProgress) })
