@@ -27,9 +27,15 @@ type TableCopy struct {
 	Holds [][]schema.Form
 }
 
-// OrderRestore is the Order of a restore.Store.
+// OrderRestore implements restore.Managers.
 func (c *Client) OrderRestore(ctx context.Context, order kv.RestoreOrder) error {
 	return sendUpgraded(ctx, c, "a restore from a continuous backup", OpOrderRestore, order)
+}
+
+// Restoring implements restore.Managers.
+func (c *Client) Restoring(ctx context.Context) (bool, error) {
+	health, err := call(ctx, c, OpCheckStore, struct{}{})
+	return health.Restoring, err
 }
 
 // FinishRestore begins the generation of a store whose shards are all held by one attempt to restore a backup with the given seal.

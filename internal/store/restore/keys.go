@@ -58,6 +58,22 @@ func checkStops(catalog archive.Catalog, at kv.Instant, topology *kv.Topology) e
 	return nil
 }
 
+// checkSuccessors fails if an earlier restore replaced a shard, and the new one may have served and been lost without shipping anything.
+func (r *Store) checkSuccessors(ctx context.Context, catalog archive.Catalog, topology *kv.Topology) error {
+	for _, c := range catalog {
+		follows := func(next *archive.Chain) bool { return next.Shard == c.Shard && next.End().Instant > c.End().Instant }
+		answers := c.Store == topology.Map.Store() && c.Shard < len(topology.Shards) && topology.Shards[c.Shard].Restore.Attempt != 0
+		if !c.Retired() || answers || slices.ContainsFunc(catalog, follows) {
+			continue
+		}
+		if unfinished, err := r.Managers.Restoring(ctx); unfinished || err != nil {
+			return err
+		}
+		return fmt.Errorf("whatever shard %d wrote after its restore at %v was never backed up, and %w", c.Shard+1, c.End().Instant, ErrLoss)
+	}
+	return nil
+}
+
 // checkShipped fails if a shard has, or had, writes of which no chain tells.
 func checkShipped(catalog archive.Catalog, topology *kv.Topology) error {
 	ofStore := func(c *archive.Chain) bool { return c.Store == topology.Map.Store() }

@@ -51,6 +51,8 @@ type Store struct {
 type Managers interface {
 	// OrderRestore is called before each step that changes the store.
 	OrderRestore(context.Context, kv.RestoreOrder) error
+	// Restoring reports whether an earlier run has stopped the shards, and none has served since.
+	Restoring(context.Context) (bool, error)
 	// FinishRestore begins a generation. It is called once the attempt holds every shard, with the seal of one of them.
 	FinishRestore(ctx context.Context, attempt uint64, seal []byte) error
 }
@@ -164,7 +166,7 @@ func (r *Store) check(ctx context.Context, catalog archive.Catalog, at kv.Instan
 	willClose := func(c *archive.Chain) bool { return isShipping(topology, c) }
 	return topology, cmp.Or(
 		r.checkLoss(catalog, at, willClose), checkShipped(catalog, topology),
-		checkStops(catalog, at, topology), r.checkLaterChains(ctx, catalog, at),
+		checkStops(catalog, at, topology), r.checkLaterChains(ctx, catalog, at), r.checkSuccessors(ctx, catalog, topology),
 	)
 }
 

@@ -27,6 +27,9 @@ func (u Unmanaged) OrderRestore(ctx context.Context, order kv.RestoreOrder) erro
 	return nil
 }
 
+// Restoring implements Managers.
+func (Unmanaged) Restoring(context.Context) (bool, error) { return true, nil }
+
 // FinishRestore implements Managers.
 func (u Unmanaged) FinishRestore(ctx context.Context, _ uint64, _ []byte) error {
 	return u.BeginGeneration(ctx)

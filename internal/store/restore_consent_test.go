@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"context"
 	"errors"
 	"os"
 	"testing"
@@ -31,5 +32,27 @@ func TestARestoreFromATargetThatGetsNoMoreStopsNoShard(t *testing.T) {
 	}
 	if c.manager.Inspect(t.Context(), c.shards.Shards[0]).Stopped {
 		t.Fatal("the restore was refused after it had stopped the shard")
+	}
+}
+
+// afterARestore are managers whose last restore has ended.
+type afterARestore struct{ restore.Unmanaged }
+
+func (afterARestore) Restoring(context.Context) (bool, error) { return false, nil }
+
+func TestARestoredShardThatShippedNothingIsNotReplacedUnasked(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.addShard(1, "")
+	a := c.startBackup(c.backupDirectory())
+	order := restore.Store{At: a.awaitShipped(), Replace: true}
+	must.Pass(t, a.restoreInto(t.Context(), c, order))
+
+	// The restored shard is never given the plan.
+	next := newCluster(t)
+	next.addShard(1, "")
+	order.Managers = afterARestore{restore.Unmanaged{Client: next.client(pki.Admin), BeginGeneration: next.beginGeneration}}
+	if err := a.restoreInto(t.Context(), next, order); !errors.Is(err, restore.ErrLoss) {
+		t.Fatalf("the restore gave %v", err)
 	}
 }
