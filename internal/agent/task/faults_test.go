@@ -193,6 +193,21 @@ func TestAScheduleBeginsNowOnAnIdleShard(t *testing.T) {
 	})
 }
 
+func TestOneReadFindsATaskInAnyState(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		for state := queue.Failed; state <= queue.Running; state++ {
+			task := queue.Task{Space: f.kind.space(), Slot: 7, State: state, Time: kv.InstantOf(time.Now())}
+			before := must.Have(queue.Any(f.Context(), f, f.kind.Name))(f)
+			must.Pass(f, kv.Enqueue(f.Context(), f, kv.Writer{}, task.Key(), nil))
+			f.reads.Store(0)
+			if found := must.Have(queue.Any(f.Context(), f, f.kind.Name))(f); before || !found || f.reads.Load() != 1 {
+				f.Errorf("a %s task was found: %v before and %v after, in %d reads", state, before, found, f.reads.Load())
+			}
+			must.Pass(f, queue.Delete(f.Context(), f, 0, &task))
+		}
+	})
+}
+
 func TestABacklogHidesNoLostAttempt(t *testing.T) {
 	withFleet(t, func(f *fleet) {
 		for i := range 200 {

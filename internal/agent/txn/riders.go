@@ -17,12 +17,12 @@ const sendAfter = 250 * time.Microsecond
 // step rides with another and is applied, the operation is over, and run is not called.
 func (s *Scope) StartWith(by kv.Writer, first kv.Rider, run func(*Op) error) error {
 	op := &Op{scope: s, ctx: s.ctx, by: by, key: first.Key, swaps: first.Kind == kv.StepSwap}
-	if err := op.queue(); err != nil {
+	if err := op.queue(false); err != nil {
 		return err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if op.before != nil || op.FollowsRead() || s.keys[op.place].writtenByCaller || len(first.Value) > kv.MaxRiderBytes {
+	if op.before != nil || s.keys[op.place].writtenByCaller || len(first.Value) > kv.MaxRiderBytes {
 		go op.complete(run)
 		return nil
 	}
@@ -33,9 +33,9 @@ func (s *Scope) StartWith(by kv.Writer, first kv.Rider, run func(*Op) error) err
 	return nil
 }
 
-// Overwrite is StartWith for a write to a key that the transaction cannot read.
+// Overwrite is StartWith for a write or a deletion that does not depend on the record.
 func (s *Scope) Overwrite(by kv.Writer, key kv.Key, value []byte) error {
-	w := kv.Write{Key: key, Always: true, Value: value}
+	w := kv.Write{Key: key, Always: true, Value: value, Delete: value == nil}
 	return s.StartWith(by, kv.Rider{Kind: kv.StepSwap, Write: w}, func(op *Op) error {
 		_, _, err := op.Swap(w)
 		return err
@@ -77,9 +77,9 @@ func (c *carrier) Step(ctx context.Context, w kv.Write, step kv.Step) (kv.Answer
 	for i, u := range riding {
 		switch {
 		case err != nil:
-			u.op.finish(c.branch.abort(err))
+			u.op.finish(false, c.branch.abort(err))
 		case answers[1+i].Status == kv.OK:
-			u.op.finish(u.op.willLock(len(u.first.Value)))
+			u.op.finish(false, u.op.willLock(len(u.first.Value)))
 		default:
 			u.op.Found = answers[1+i].Record
 			go u.op.complete(u.run)

@@ -34,26 +34,22 @@ type Op struct {
 	swaps, firstWrite bool
 	// Found is the record to which its first step has lost, as a rider. It is a guess.
 	Found kv.Record
-	// awaited is set if it runs on its caller's goroutine.
-	awaited bool
-	// expected is what a write that follows a read may replace, and left what it leaves. Otherwise both are nil.
-	expected, left *digest
 }
 
 // Do runs an operation, and returns its error.
 func (s *Scope) Do(ctx context.Context, by kv.Writer, key kv.Key, run func(*Op) error) error {
-	op := &Op{scope: s, ctx: ctx, by: by, key: key, awaited: true}
-	if err := op.queue(); err != nil {
+	op := &Op{scope: s, ctx: ctx, by: by, key: key}
+	if err := op.queue(true); err != nil {
 		return err
 	}
-	defer op.finish(nil)
+	defer op.finish(true, nil)
 	return op.run(run)
 }
 
 // Start is Do for a write that nobody waits for. Its error fails the transaction.
 func (s *Scope) Start(by kv.Writer, key kv.Key, run func(*Op) error) error {
 	op := &Op{scope: s, ctx: s.ctx, by: by, key: key}
-	if err := op.queue(); err != nil {
+	if err := op.queue(false); err != nil {
 		return err
 	}
 	go op.complete(run)
@@ -67,7 +63,7 @@ func (op *Op) complete(run func(*Op) error) {
 	if err != nil && op.firstWrite {
 		op.rewrite()
 	}
-	op.finish(err)
+	op.finish(false, err)
 	if err != nil {
 		op.scope.send() // It may have taken no step.
 	}
@@ -176,7 +172,7 @@ func (b *branch) addBytes(n int) {
 	}
 }
 
-func (op *Op) queue() error {
+func (op *Op) queue(awaited bool) error {
 	s := op.scope
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -188,15 +184,11 @@ func (op *Op) queue() error {
 		return s.broken
 	}
 	k := &s.keys[op.place]
-	if !op.awaited {
-		op.expect()
-	}
-	// A call carries what its caller has seen, so it cannot overtake a write that changes that.
-	op.firstWrite = op.swaps && !op.FollowsRead() && !s.called && s.remoteCalls == 0 && !k.locked && k.last == nil
+	op.firstWrite = op.swaps && !s.called && s.remoteCalls == 0 && !k.locked && k.last == nil
 	k.firstWrite = op.firstWrite
 	op.before, op.done = k.last, make(chan struct{})
 	k.last = op.done
-	if op.awaited {
+	if awaited {
 		s.running++
 	} else {
 		s.noteWrite()
@@ -218,18 +210,15 @@ func (op *Op) run(run func(*Op) error) error {
 	return run(op)
 }
 
-func (op *Op) finish(failure error) {
+func (op *Op) finish(awaited bool, failure error) {
 	s := op.scope
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if op.awaited {
+	if awaited {
 		s.running--
 	}
 	if failure != nil {
 		s.fail(failure)
-	}
-	if failure != nil && op.FollowsRead() {
-		*op.left = *op.expected
 	}
 	if failure != nil && op.firstWrite && s.broken != nil && s.remoteCalls > 0 {
 		go func() { _ = s.Abort(failure) }() // A method may be waiting for the write.
@@ -261,16 +250,10 @@ func (op *Op) willLock(bytes int) error {
 func (op *Op) Get() (kv.Record, error) {
 	s := op.scope
 	record, locked, err := s.id.Get(op.ctx, &s.carrier, op.key)
-	if err != nil {
+	if err != nil || locked {
 		return record, s.abort(err)
 	}
-	seen := digestOf(record.Value, record.Revision != 0)
-	return record, op.note(func(s *Scope) {
-		op.saw(seen, true)
-		if !locked {
-			s.noteRead(op.place, record.Revision)
-		}
-	})
+	return record, op.note(func(s *Scope) { s.noteRead(op.place, record.Revision) })
 }
 
 // Guess reads the record for a Swap that follows. Nothing else may depend on it, since it is not checked.

@@ -25,16 +25,13 @@ func (s *Scope) Depart(ctx context.Context, by kv.Writer) ([]byte, error) {
 		return nil, err
 	}
 	left := max(time.Until(s.deadline), 0)
-	encoded := kv.AppendKeys(field.AppendUints(s.id.Append(make([]byte, 0, 128)), uint64(left), s.instant()), underWay)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.appendSightings(encoded, s.inherited), nil
+	return kv.AppendKeys(field.AppendUints(s.id.Append(make([]byte, 0, 128)), uint64(left), s.instant()), underWay), nil
 }
 
 func (b *branch) instant() uint64 { return uint64(kv.ClockOf(b.store.Store).Instant()) }
 
 // Join starts a branch of a transaction that has begun. It is given a kv.Txn, the time that
-// is left and an instant, by Depart or by a gateway. Only Depart adds lists of keys and of sightings. The caller must Close it.
+// is left and an instant, by Depart or by a gateway. Only Depart adds a list of keys. The caller must Close it.
 func Join(ctx context.Context, store kv.Store, encoded []byte) (*Scope, error) {
 	in := field.Read(encoded)
 	id, left := kv.ReadTxn(&in), time.Duration(in.Uint())
@@ -45,7 +42,6 @@ func Join(ctx context.Context, store kv.Store, encoded []byte) (*Scope, error) {
 		for _, key := range kv.ReadKeys(&in) {
 			s.keys = append(s.keys, usedKey{Read: kv.Read{Key: key}, writtenByCaller: true})
 		}
-		s.inherit(s.readSightings(&in))
 	}
 	if in.Failed() {
 		return nil, outcome.Refused("the call names no transaction")
@@ -61,7 +57,6 @@ func (s *Scope) AppendReport(reply []byte) []byte {
 	start := len(reply)
 	reply = appendError(appendError(reply, s.broken), s.failed)
 	reply = field.AppendUints(reply, field.Flags(s.wrote), uint64(s.bytes), s.instant())
-	reply = s.appendSightings(reply, s.news())
 	for _, k := range s.keys {
 		reply = field.AppendUints(k.Key.Append(reply), k.Mark, field.Flags(k.read, k.locked))
 	}
@@ -82,7 +77,6 @@ func (s *Scope) CutReport(reply []byte, witness travel.Witness) (rest []byte, _ 
 	}
 	s.addBytes(int(in.Uint()))
 	kv.ClockOf(s.store.Store).Witness(kv.Instant(in.Uint()))
-	s.adopt(ownStrand, s.readSightings(&in))
 	for in.More() {
 		var read, locked bool
 		place, mark := s.use(kv.ReadKey(&in)), in.Uint()

@@ -93,11 +93,11 @@ func (k *Keeper) CheckTasks(ctx context.Context, request rollout.Request) (probl
 		if !ok || declares(state.BuildOf(request), t.Name) {
 			continue
 		}
-		b, err := queue.Survey(ctx, k.client, kind, time.Now())
+		stored, err := queue.Any(ctx, k.client, kind)
 		if err != nil { // It is not wrapped, since a refusal makes the operator's client try again.
 			return fmt.Errorf("the build lacks the task %s, and the store cannot say whether it has any: %s; try again, or pass --allow-breaking", kind, err.Error())
 		}
-		if b != (queue.Backlog{Kind: kind}) {
+		if stored {
 			problems = errors.Join(problems, fmt.Errorf("the build lacks the task %[1]s, and the store has some; let them run, delete them with "+
 				"`placewell task drop %[1]s`, or pass --allow-breaking to keep them for a later build", kind))
 		}
