@@ -51,6 +51,8 @@ type callCleanup struct {
 	span   spans.Span
 	timed  *timing.Span
 	txn    *txn.Scope
+	// concerned is told of the call's error.
+	concerned *txn.Scope
 	// bodyLabels is set if a transaction's body makes the call, which may change them.
 	bodyLabels goroutine.Labels
 	// recursive is the scope of a call that is counted in a recursion.
@@ -64,6 +66,9 @@ func (t *callCleanup) release(err *error) {
 	}
 	if t.txn != nil {
 		t.txn.Leave(*err)
+	}
+	if *err != nil {
+		t.concerned.NoteError()
 	}
 	if t.bodyLabels != (goroutine.Labels{}) {
 		t.bodyLabels.Restore()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"slices"
@@ -36,19 +37,33 @@ func hasErrorInBody(body []byte) bool {
 	if !bytes.Contains(body, []byte(`"error`)) {
 		return false
 	}
-	var batch []json.RawMessage
-	if json.Unmarshal(body, &batch) != nil {
-		return isErrorResponse(body)
+	// Responses may follow one another, also as events or as the parts of a multipart body. Each then begins a line.
+	for len(body) > 0 {
+		body = bytes.TrimPrefix(bytes.TrimSpace(body), []byte("data:"))
+		var value any
+		decoder := json.NewDecoder(bytes.NewReader(body))
+		decoder.UseNumber()
+		err := decoder.Decode(&value)
+		if notJSON, ok := errors.AsType[*json.SyntaxError](err); ok {
+			_, body, _ = bytes.Cut(body[max(notJSON.Offset-1, 0):], []byte("\n"))
+			continue
+		}
+		if err != nil {
+			return false
+		}
+		body = body[decoder.InputOffset():]
+		if batch, _ := value.([]any); isErrorResponse(value) || slices.ContainsFunc(batch, isErrorResponse) {
+			return true
+		}
 	}
-	return slices.ContainsFunc(batch, isErrorResponse)
+	return false
 }
 
-func isErrorResponse(text json.RawMessage) bool {
-	var fields map[string]any
-	if json.Unmarshal(text, &fields) != nil {
-		return false
-	}
-	if fields["jsonrpc"] != nil {
+func isErrorResponse(value any) bool {
+	fields, _ := value.(map[string]any)
+	_, hasID := fields["id"]
+	result, hasResult := fields["result"]
+	if isVersion1 := len(fields) == 3 && hasID && hasResult && result == nil; isVersion1 || fields["jsonrpc"] != nil {
 		return fields["error"] != nil
 	}
 	errs, _ := fields["errors"].([]any)

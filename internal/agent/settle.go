@@ -46,7 +46,7 @@ func parseToken(text string) (token ledger.Token, _ error) {
 func Settle(ctx context.Context, text string, status int, header http.Header, body []byte) (settled bool, err error) {
 	defer func() {
 		if err != nil {
-			err = fmt.Errorf("settling a key: %w", err)
+			err = txn.NoteError(ctx, fmt.Errorf("settling a key: %w", err))
 		}
 	}()
 	token, err := parseToken(text)

@@ -32,6 +32,9 @@ var (
 
 // enterTransaction gives the call its part in the transaction of ctx, if that has one.
 func (c *callState) enterTransaction(ctx context.Context) (err error) {
+	if concerned := txn.Concerned(ctx); concerned != nil {
+		c.cleanup.any, c.cleanup.concerned = true, concerned
+	}
 	if err := txn.CheckContext(ctx, true); err != nil {
 		return err
 	}

@@ -4,16 +4,13 @@
 
 **Cause.** The store takes a transaction for one writer. The commit checked a read only against the committed revision, so a write by the same transaction was never a conflict.
 
-**Fix.** Each function in a transaction remembers a digest of what each of its goroutines last saw of a record. Calls and their replies carry those digests. A `Put` or `Delete` after a read
-replaces only that value, by a conditional write in the shard, so the rule holds between processes. Otherwise the transaction fails, with an error that names `Update`.
-It is not `ErrAborted`, since a retry would fail in the same way. An `Update` is handed the present value, and is not restricted.
+**Fix.** Each function in a transaction lists what its goroutines do to each record, and when. A call is one entry, from its start to its return, and its reply says what it did.
+The transaction fails if a goroutine's `Put` or `Delete` follows a read, and another goroutine may have written in between. The error names `Update`. It is not `ErrAborted`, since a retry would fail in the same way.
 
-**Cost.** A SHA-256 of each record that a transaction reads or edits, and 32 bytes and the key in each later remote call. A goroutine other than its function's own walks its stack at each step.
-A `Delete` after a read takes two trips, and a remote call now waits for a `Put` or `Delete` that follows a read.
+**Cost.** A byte for each key in a reply. A goroutine other than its function's own walks its stack at each step. Overlapping calls fail even if a lock of the program's own kept them apart.
 
 **Test.** `TestLegsThatOverwriteEachOtherFailTheirTransaction`, `TestAWriteMayReplaceOnlyTheChangesOfItsOwnGoroutine`.
 
-Three other rules were argued and dropped. Running calls in turn deadlocks those that talk to each other, and misses two goroutines of one function. So does remembering reads for each call only.
-Revisions cannot stand for the value, since a write that rides with another never learns its own.
+The first fix compared values, and [was broken twice](second-read-hides-lost-change.md). Running calls in turn was dropped unbuilt. It deadlocks those that talk to each other, and misses two goroutines of one function.
 
-A value can still reach a `Put` by a way that the runtime cannot see, such as a channel between two methods.
+A value can still reach a `Put` by a way that the runtime cannot see, such as a module's memory between two calls that do not overlap.

@@ -140,7 +140,7 @@ func (c *Counter) Scan(ctx context.Context, cursor string, limit int, add func(k
 		})
 	}
 	if err != nil {
-		return "", fmt.Errorf("scanning counter %q: %w", c.name, err)
+		return "", txn.NoteError(ctx, fmt.Errorf("scanning counter %q: %w", c.name, err))
 	}
 	return next, nil
 }

@@ -55,7 +55,7 @@ func List[T any](ctx context.Context, x *Index, group any, cursor string, limit 
 		noteSlowStore(o.Origin, time.Since(began), err)
 	}
 	if err != nil {
-		return "", outcome.Note(ctx, fmt.Errorf("table %q, index by %s: %w", x.table.schema.Name, x.name, err))
+		return "", txn.NoteError(ctx, outcome.Note(ctx, fmt.Errorf("table %q, index by %s: %w", x.table.schema.Name, x.name, err)))
 	}
 	return next, nil
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/placewell/placewell/internal/agent/txn"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
 )
@@ -40,7 +41,7 @@ func Scan[T any](ctx context.Context, d *Declaration, cursor string, limit int, 
 		})
 	}
 	if err != nil {
-		return "", outcome.Note(ctx, fmt.Errorf("scanning table %q: %w", d.schema.Name, err))
+		return "", txn.NoteError(ctx, outcome.Note(ctx, fmt.Errorf("scanning table %q: %w", d.schema.Name, err)))
 	}
 	return next, nil
 }

@@ -15,9 +15,9 @@ import (
 // Atomically runs body once, in a new transaction or as a part of that of ctx.
 func Atomically(ctx context.Context, body func(context.Context) error) error {
 	if outer := txn.Of(ctx); outer != nil {
-		return nest(ctx, outer, body)
+		return txn.NoteError(ctx, nest(ctx, outer, body))
 	}
-	return startTransaction(ctx, func(ctx context.Context, scope *txn.Scope) error { return scope.Run(ctx, body) })
+	return txn.NoteError(ctx, startTransaction(ctx, func(ctx context.Context, scope *txn.Scope) error { return scope.Run(ctx, body) }))
 }
 
 // Transact is Atomically for the runtime's own use. The program never sees ctx, so that needs no guard.
@@ -152,18 +152,10 @@ func putInTxn[T any](o *operation, d *Declaration, key string, value T) error {
 }
 
 func (o *operation) deleteInTxn(d *Declaration, key string) error {
-	session, deletion := o.Session, kv.Write{Key: d.key(key), Always: true, Delete: true}
-	run := func(op *txn.Op) error {
-		if len(d.indexes) > 0 || op.FollowsRead() {
-			return session.editInTxn(op, d, key, kv.Record{}, true, remove)
-		}
-		_, _, err := op.Swap(deletion)
-		return err
+	if session := o.Session; len(d.indexes) > 0 {
+		return o.txn.Start(o.writer(), d.key(key), func(op *txn.Op) error { return session.editInTxn(op, d, key, kv.Record{}, true, remove) })
 	}
-	if len(d.indexes) > 0 {
-		return o.txn.Start(o.writer(), deletion.Key, run)
-	}
-	return o.txn.StartWith(o.writer(), kv.Rider{Kind: kv.StepSwap, Write: deletion}, run)
+	return o.txn.Overwrite(o.writer(), d.key(key), nil)
 }
 
 // optimisticTries is how many guesses may be wrong before an edit locks its record and then reads it.
@@ -174,15 +166,10 @@ const optimisticTries = 2
 func lockAndEdit(op *txn.Op, guess kv.Record, always bool, change edit) error {
 	record, locked := guess, false
 	for try := 0; ; try++ {
-		old := valueOf(record)
-		next, err := change(old)
-		overtaken := !op.MayReplace(old)
-		changes := err == nil && !overtaken && (always || !bytes.Equal(next, old))
+		next, err := change(valueOf(record))
+		changes := err == nil && (always || !bytes.Equal(next, valueOf(record)))
 		switch {
-		case overtaken && locked:
-			return op.Overtaken()
 		case !changes && locked:
-			op.Leaves(old)
 			return err
 		case !changes, try == optimisticTries && !locked:
 			record, err = op.Lock()
@@ -190,7 +177,6 @@ func lockAndEdit(op *txn.Op, guess kv.Record, always bool, change edit) error {
 		default:
 			var won bool
 			if record, won, err = op.Swap(kv.Write{If: record.Revision, Value: next, Delete: next == nil}); won {
-				op.Leaves(next)
 				return err
 			}
 		}

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"errors"
 )
@@ -11,10 +12,16 @@ import (
 // NoteError is for an error that leaves the transaction able to commit: that of a read, or an answer such as a shortage.
 func NoteError(ctx context.Context, err error) error {
 	if err != nil {
-		Of(ctx).noteError(nil)
+		Concerned(ctx).NoteError()
 	}
 	return err
 }
+
+// Concerned returns the scope of the function for which a step with ctx is taken, even outside its transaction, or nil.
+func Concerned(ctx context.Context) *Scope { return cmp.Or(ownScope(), lastScope(ctx.Value(Key{}))) }
+
+// NoteError says that the function of s, which may be nil, has been given an error.
+func (s *Scope) NoteError() { s.noteError(nil) }
 
 // FailWrite is for a write that could not be made. The transaction of ctx cannot commit without it.
 func FailWrite(ctx context.Context, err error) error {
@@ -22,6 +29,8 @@ func FailWrite(ctx context.Context, err error) error {
 	case err == nil:
 	case errors.Is(err, errOuterContext):
 		goroutinesScope().noteError(nil)
+	case Of(ctx) == nil:
+		Concerned(ctx).NoteError()
 	default:
 		Of(ctx).noteError(err)
 	}
@@ -42,6 +51,20 @@ func goroutinesScope() *Scope {
 		return p.scope
 	}
 	return nil
+}
+
+// ownScope returns the scope whose function the calling goroutine runs, or nil. A descendant may be at work for another request.
+func ownScope() *Scope {
+	s := goroutinesScope()
+	if s == nil {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.goroutine.IsCurrent() {
+		return nil
+	}
+	return s
 }
 
 // noteError fails the transaction too, unless failure is nil. A scope that has ended has no say, as it would have none from another process.

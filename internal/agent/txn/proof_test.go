@@ -105,6 +105,11 @@ func TestAnAnswerThatIsNoClearYesCommitsNothing(t *testing.T) {
 		return func(_ http.ResponseWriter, r *http.Request) { _ = s(r.Context()) }
 	}
 	refuse := inFar(func(context.Context) error { return errOwn })
+	scan := func(ctx context.Context) error {
+		_, _, err := accounts.Scan(ctx, "no cursor", 1)
+		return err
+	}
+	outside := func(s step) step { return func(ctx context.Context) error { return s(state.Outside(ctx)) } }
 	answers := map[string]struct {
 		give    http.HandlerFunc
 		commits bool
@@ -116,12 +121,18 @@ func TestAnAnswerThatIsNoClearYesCommitsNothing(t *testing.T) {
 			wantError(t, refuse(r.Context()), errOwn)
 			w.WriteHeader(http.StatusOK)
 		}, true},
-		"an upgrade":               {func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusSwitchingProtocols) }, false},
-		"a GraphQL error":          {text(graphQL), false},
-		"a GraphQL result":         {text(`{"data":{"errors":[1]},"errors":[]}`), true},
-		"a JSON-RPC batch's error": {text(`[{"jsonrpc":"2.0","id":1,"result":1},{"jsonrpc":"2.0","id":2,"error":{"code":1}}]`), false},
-		"a JSON-RPC result":        {text(`{"jsonrpc":"2.0","id":1,"result":1,"error":null}`), true},
-		"a record about errors":    {text(`{"imported":9,"errors":["line 3"]}`), true},
+		"an upgrade":                   {func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusSwitchingProtocols) }, false},
+		"a GraphQL error":              {text(graphQL), false},
+		"a GraphQL result":             {text(`{"data":{"errors":[1]},"errors":[]}`), true},
+		"a JSON-RPC batch's error":     {text(`[{"jsonrpc":"2.0","id":1,"result":1},{"jsonrpc":"2.0","id":2,"error":{"code":1}}]`), false},
+		"a JSON-RPC result":            {text(`{"jsonrpc":"2.0","id":1,"result":1,"error":null}`), true},
+		"a JSON-RPC 1.0 error":         {text(`{"id":0,"result":1,"error":null}` + "\n" + `{"id":1,"result":null,"error":"no space"}`), false},
+		"a GraphQL error as an event":  {text("event: next\ndata: " + graphQL + "\n\n"), false},
+		"silence after a scan":         {silent(scan), false},
+		"silence after a scan outside": {silent(outside(scan)), false},
+		"silence after a call outside": {silent(outside(refuse)), false},
+		"silence after a body outside": {silent(outside(nested(refuse))), false},
+		"a record about errors":        {text(`{"imported":9,"errors":["line 3"]}`), true},
 		"a zipped GraphQL error": {func(w http.ResponseWriter, _ *http.Request) {
 			w.Header().Set("Content-Encoding", "gzip")
 			zipped := gzip.NewWriter(w)

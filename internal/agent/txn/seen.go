@@ -1,23 +1,21 @@
 package txn
 
 import (
-	"crypto/sha256"
 	"errors"
 	"slices"
 
 	"github.com/placewell/placewell/internal/agent/goroutine"
-	"github.com/placewell/placewell/internal/base/field"
-	"github.com/placewell/placewell/internal/store/kv"
 )
 
 // The store takes a whole transaction for one writer, so its checks do not keep the transaction's goroutines from
-// overwriting each other. Each scope therefore remembers what each of its goroutines last saw of a record.
+// overwriting each other. Each scope therefore lists what its goroutines have done to records, and when. A call counts as one
+// access by the goroutine that makes it, from its start to its return. So the verdict depends neither on the layout nor on a method's own goroutines.
 //
-// Invariant: a Put or Delete that follows a read replaces only the value that was read, or that its own goroutine has left there since.
-// A call counts as work of the goroutine that makes it, in whichever process it runs. A goroutine that has not
-// itself seen the record may have been handed the value, so it is held to the latest read in its scope.
+// Invariant: no Put or Delete commits if another goroutine may have changed its record since a read on which it may rest.
+// That is its own goroutine's first read, since a later one does not show that the first was dropped. A goroutine
+// that has not read the record may have been handed the value, so then it is any Get in the scope.
 
-var errLostChange = errors.New("the transaction wrote nothing, because a Put or Delete would have lost a change that another of its calls or goroutines " +
+var errLostChange = errors.New("the transaction wrote nothing, because a Put or Delete could have lost a change that another of its calls or goroutines " +
 	"made after the record was read; use Update for a record that they share")
 
 // A strand names a goroutine within a scope.
@@ -26,163 +24,80 @@ type strand = goroutine.Serial
 // ownStrand is the goroutine that runs the scope's function.
 const ownStrand strand = 0
 
-// A digest stands for a record's value. It is zero for no record.
-type digest [sha256.Size]byte
+// A usage is a set of things that were done to a record.
+type usage uint8
 
-func digestOf(value []byte, exists bool) digest {
-	if !exists {
-		return digest{}
-	}
-	return sha256.Sum256(value)
-}
+const (
+	// sawValue is by a Get or an edit, and gotValue only by a Get.
+	sawValue usage = 1 << iota
+	gotValue
+	// changedValue is by any write, and replacedValue only by a Put or Delete.
+	changedValue
+	replacedValue
+)
 
-// A sighting is what a strand last saw of a record.
-type sighting struct {
+// An access is an operation on a record, or all that a call has done to it.
+type access struct {
 	by    strand
 	place int // in branch.keys
-	// value is set by an operation before it ends, and so before the next on its key runs. It is guarded by branch.mu.
-	value *digest
-	// read says that it goes back to a Get of this strand.
-	read bool
+	usage usage
+	// start and end are by branch.clock. An operation has both as it joins the queue of its key.
+	start, end int
 }
 
-// The methods of Scope here need branch.mu.
+// The methods here need branch.mu.
 
-func (s *Scope) currentStrand() strand {
-	if s.goroutine.IsCurrent() {
-		return ownStrand
+// startAccess returns an access that the calling goroutine begins now.
+func (s *Scope) startAccess() access {
+	s.clock++
+	a := access{by: ownStrand, start: s.clock, end: s.clock}
+	if !s.goroutine.IsCurrent() {
+		a.by = goroutine.CurrentSerial()
 	}
-	return goroutine.CurrentSerial()
+	return a
 }
 
-// sightingFor returns what a strand's write may rest on. Its value is nil if that is nothing.
-func (s *Scope) sightingFor(by strand, place int) sighting {
-	found := sighting{by: by, place: place}
-	for _, seen := range s.seen {
-		switch {
-		case seen.place != place:
-		case seen.by == by:
-			return seen
-		case seen.read || seen.by == ownStrand:
-			found.value = seen.value
+// noteAccess breaks the transaction if a change may have been lost.
+func (s *Scope) noteAccess(latest access) {
+	if latest.usage == 0 {
+		return
+	}
+	s.accesses = append(s.accesses, latest)
+	for _, other := range s.accesses {
+		if other.place == latest.place && other.by != latest.by && (s.mayLose(latest, other) || s.mayLose(other, latest)) {
+			s.breakOff(errLostChange)
+			return
 		}
 	}
-	return found
 }
 
-// sightingsFor is sightingFor of every record that has one.
-func (s *Scope) sightingsFor(by strand) (all []sighting) {
-	if len(s.seen) == 0 {
-		return nil
+// mayLose takes two strands' accesses to one record.
+func (s *Scope) mayLose(put, change access) bool {
+	if put.usage&replacedValue == 0 || change.usage&changedValue == 0 || put.end < change.start {
+		return false
 	}
-	for place := range s.keys {
-		if seen := s.sightingFor(by, place); seen.value != nil {
-			all = append(all, seen)
-		}
+	precedes := func(read access, how usage) bool {
+		return read.place == put.place && read.usage&how != 0 && read.start <= put.start
+	}
+	if first := slices.IndexFunc(s.accesses, func(a access) bool { return a.by == put.by && precedes(a, sawValue) }); first >= 0 {
+		return s.accesses[first].start < change.end
+	}
+	return slices.ContainsFunc(s.accesses, func(a access) bool { return a.by != change.by && precedes(a, gotValue) && a.start < change.end })
+}
+
+// usages returns what the scope has done to each of the branch's keys.
+func (s *Scope) usages() []usage {
+	all := make([]usage, len(s.keys))
+	for _, a := range s.accesses {
+		all[a.place] |= a.usage
 	}
 	return all
 }
 
-func (s *Scope) see(latest sighting) {
-	s.seen = slices.DeleteFunc(s.seen, func(seen sighting) bool { return seen.by == latest.by && seen.place == latest.place })
-	s.seen = append(s.seen, latest)
-}
-
-// inherit starts a scope with what its caller has seen.
-func (s *Scope) inherit(callers []sighting) {
-	for _, seen := range callers {
-		s.inherited = append(s.inherited, sighting{place: seen.place, value: seen.value})
-	}
-	s.seen = slices.Clone(s.inherited)
-}
-
-// news returns what the scope's function has seen since it was called.
-func (s *Scope) news() []sighting {
-	return slices.DeleteFunc(s.sightingsFor(ownStrand), func(seen sighting) bool { return slices.Contains(s.inherited, seen) })
-}
-
-// adopt gives a strand the news of its call.
-func (s *Scope) adopt(by strand, news []sighting) {
-	for _, seen := range news {
-		seen.by, seen.read = by, seen.read || s.sightingFor(by, seen.place).read
-		s.see(seen)
-	}
-}
-
-func (b *branch) appendSightings(buf []byte, all []sighting) []byte {
-	buf = field.AppendUints(buf, uint64(len(all)))
-	for _, seen := range all {
-		buf = field.AppendBytes(b.keys[seen.place].Key.Append(buf), seen.value[:])
-		buf = field.AppendUints(buf, field.Flags(seen.read))
-	}
-	return buf
-}
-
-func (b *branch) readSightings(in *field.Reader) (all []sighting) {
-	for range in.Int(in.Left()) {
-		seen := sighting{place: b.use(kv.ReadKey(in)), value: new(digest)}
-		copy(seen.value[:], in.Bytes())
-		in.Flags(&seen.read)
-		all = append(all, seen)
-	}
-	return all
-}
-
-// expect binds a write that nobody waits for to what its goroutine has seen. The caller holds branch.mu.
-func (op *Op) expect() {
-	s := op.scope
-	if !slices.ContainsFunc(s.seen, func(seen sighting) bool { return seen.place == op.place }) {
-		return
-	}
-	if seen := s.sightingFor(s.currentStrand(), op.place); seen.value != nil {
-		op.expected, op.left = seen.value, new(digest)
-		seen.value = op.left
-		s.see(seen)
-	}
-}
-
-// saw notes the value that an operation shows to its caller, on whose goroutine it runs. The caller holds branch.mu.
-func (op *Op) saw(value digest, read bool) {
-	op.scope.adopt(op.scope.currentStrand(), []sighting{{place: op.place, value: &value, read: read}})
-}
-
-// FollowsRead reports whether the operation is a write that must ask MayReplace.
-func (op *Op) FollowsRead() bool { return op.expected != nil }
-
-// MayReplace reports whether the operation loses no change by replacing old, which is nil for no record.
-func (op *Op) MayReplace(old []byte) bool {
-	if op.expected == nil {
-		return true
-	}
-	found := digestOf(old, old != nil)
-	op.scope.mu.Lock()
-	defer op.scope.mu.Unlock()
-	return found == *op.expected
-}
-
-// Overtaken breaks the transaction, once the operation has locked a record that it may not replace.
-func (op *Op) Overtaken() error {
-	s := op.scope
-	switch own, err := s.id.Wrote(op.ctx, &s.carrier, op.key); {
-	case err != nil:
-		return s.abort(err)
-	case !own:
-		return s.abort(kv.ErrConflict)
-	}
-	return op.note(func(s *Scope) { s.breakOff(errLostChange) })
-}
-
-// Leaves notes the value that an edit has left in its record, which is nil for none.
-func (op *Op) Leaves(value []byte) {
-	if !op.awaited && op.left == nil {
-		return
-	}
-	left := digestOf(value, value != nil)
-	op.scope.mu.Lock()
-	defer op.scope.mu.Unlock()
-	if op.awaited {
-		op.saw(left, false)
-	} else {
-		*op.left = left
+// passUpAccesses ends the access that a call or a nested body is to its parent.
+func (s *Scope) passUpAccesses() {
+	s.clock++
+	for place, usage := range s.usages() {
+		s.parent.noteAccess(access{s.call.by, place, usage, s.call.start, s.clock})
 	}
 }

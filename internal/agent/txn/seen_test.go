@@ -48,12 +48,13 @@ var legShapes = map[string]func(read, write step) step{
 	"a call that writes": func(read, write step) step { return inTurn(read, inNear(inFar(write))) },
 	"a prefetch":         func(read, write step) step { return inFar(inTurn(sideBySide(read), write)) },
 	"a goroutine each":   func(read, write step) step { return inTurn(sideBySide(read), sideBySide(write)) },
+	"a second read":      func(read, write step) step { return inFar(inTurn(read, inNear(getA), write)) },
 	"a nested body":      func(read, write step) step { return inFar(nested(inTurn(read, write))) },
 }
 
 func wantLostChange(t *testing.T, what string, err error) {
 	t.Helper()
-	if err == nil || errors.Is(err, state.ErrAborted) || !strings.Contains(err.Error(), "would have lost a change") {
+	if err == nil || errors.Is(err, state.ErrAborted) || !strings.Contains(err.Error(), "could have lost a change") {
 		t.Errorf("%s: the transaction gave %v", what, err)
 	}
 }
@@ -107,8 +108,11 @@ func TestAWriteMayReplaceOnlyTheChangesOfItsOwnGoroutine(t *testing.T) {
 					wantError(t, accounts.Put(p.Context(), "a", 1), nil)
 					wantLostChange(t, fmt.Sprint(r, c, w), state.Atomically(p.Context(), inTurn(read, sideBySide(change), write)))
 					wantBalances(p.Context(), t, map[string]int{"a": 1})
+					wantLostChange(t, fmt.Sprint("read again ", r, c, w), state.Atomically(p.Context(), inTurn(read, sideBySide(change), inNear(getA), write)))
+					wantLostChange(t, fmt.Sprint("gathered ", c, w), state.Atomically(p.Context(), inTurn(addToA, nested(inTurn(sideBySide(getA), sideBySide(inTurn(getA, change)), write)))))
 					wantError(t, state.Atomically(p.Context(), inTurn(read, change, write)), nil)
-					wantError(t, state.Atomically(p.Context(), inTurn(read, sideBySide(change), getA, write)), nil)
+					wantError(t, state.Atomically(p.Context(), inTurn(read, inNear(sideBySide(change)), write)), nil)
+					wantError(t, state.Atomically(p.Context(), inTurn(sideBySide(change), sideBySide(inTurn(read, write)), addToA)), nil)
 				}
 			}
 		}

@@ -34,6 +34,8 @@ type Op struct {
 	swaps, firstWrite bool
 	// Found is the record to which its first step has lost, as a rider. It is a guess.
 	Found kv.Record
+	// access is noted as it ends if it is awaited, and otherwise at once. That of a counter has no usage.
+	access access
 }
 
 // Do runs an operation, and returns its error.
@@ -188,10 +190,18 @@ func (op *Op) queue(awaited bool) error {
 	k.firstWrite = op.firstWrite
 	op.before, op.done = k.last, make(chan struct{})
 	k.last = op.done
+	if !op.key.IsCounter() {
+		op.access = s.startAccess()
+		op.access.place = op.place
+	}
 	if awaited {
 		s.running++
-	} else {
-		s.noteWrite()
+		return nil
+	}
+	s.noteWrite()
+	if !op.key.IsCounter() {
+		op.access.usage = changedValue | replacedValue
+		s.noteAccess(op.access)
 	}
 	return nil
 }
@@ -216,6 +226,7 @@ func (op *Op) finish(awaited bool, failure error) {
 	defer s.mu.Unlock()
 	if awaited {
 		s.running--
+		s.noteAccess(op.access)
 	}
 	if failure != nil {
 		s.fail(failure)
@@ -249,6 +260,7 @@ func (op *Op) willLock(bytes int) error {
 // Get reads the record without locking it.
 func (op *Op) Get() (kv.Record, error) {
 	s := op.scope
+	op.access.usage |= sawValue | gotValue
 	record, locked, err := s.id.Get(op.ctx, &s.carrier, op.key)
 	if err != nil || locked {
 		return record, s.abort(err)
@@ -269,6 +281,7 @@ func (op *Op) Lock() (kv.Record, error) {
 		return kv.Record{}, err
 	}
 	s := op.scope
+	op.access.usage |= sawValue
 	record, err := s.id.Lock(op.ctx, &s.carrier, op.by, op.key)
 	return record, s.abort(err)
 }
@@ -286,6 +299,7 @@ func (op *Op) Swap(w kv.Write) (_ kv.Record, won bool, _ error) {
 	case err != nil:
 		return record, false, s.abort(err)
 	case won:
+		op.access.usage |= sawValue | changedValue
 		return record, true, op.note((*Scope).noteWrite)
 	}
 	return record, false, op.willLock(-len(w.Value))

@@ -63,6 +63,8 @@ type branch struct {
 	begun bool
 	keys  []usedKey
 	bytes int
+	// clock orders the accesses of its scopes.
+	clock int
 	// remoteCalls counts the scopes that have departed and not ended. Their writes have yet to be reported.
 	remoteCalls int
 	// unsent are the writes that wait for a step to carry them, until overdue.
@@ -91,13 +93,13 @@ type Scope struct {
 	departed, ended bool
 	// gotError is set once one of the function's own calls or operations has returned an error to it.
 	gotError bool
-	// goroutine runs its function, and caller is the strand of its parent that waits for that.
+	// goroutine runs its function.
 	goroutine goroutine.ID
-	caller    strand
 	// functionCtx is the context that its function was given. Only that function's goroutine uses the field.
 	functionCtx context.Context
-	// seen has the latest sightings last, and began as inherited.
-	seen, inherited []sighting
+	// accesses has those of each strand in order. Call is how its parent began it.
+	accesses []access
+	call     access
 }
 
 // Key is the context key of a *Scope, which is nil outside a transaction.
@@ -141,9 +143,7 @@ func (s *Scope) Enter() (*Scope, error) {
 		return nil, err
 	}
 	s.running++
-	inner := &Scope{branch: s.branch, parent: s, goroutine: goroutine.Current(), caller: s.currentStrand()}
-	inner.inherit(s.sightingsFor(inner.caller))
-	return inner, nil
+	return &Scope{branch: s.branch, parent: s, goroutine: goroutine.Current(), call: s.startAccess()}, nil
 }
 
 // Leave ends a scope whose call or body has returned err. There is no way to undo only
@@ -153,8 +153,7 @@ func (s *Scope) Leave(err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.parent.running--
-	s.parent.adopt(s.caller, s.news())
-	s.parent.gotError = s.parent.gotError || err != nil
+	s.passUpAccesses()
 	if s.departed {
 		s.remoteCalls--
 	}

@@ -57,8 +57,9 @@ func (s *Scope) AppendReport(reply []byte) []byte {
 	start := len(reply)
 	reply = appendError(appendError(reply, s.broken), s.failed)
 	reply = field.AppendUints(reply, field.Flags(s.wrote), uint64(s.bytes), s.instant())
-	for _, k := range s.keys {
-		reply = field.AppendUints(k.Key.Append(reply), k.Mark, field.Flags(k.read, k.locked))
+	for place, usage := range s.usages() {
+		k := &s.keys[place]
+		reply = field.AppendUints(k.Key.Append(reply), k.Mark, uint64(usage), field.Flags(k.read, k.locked))
 	}
 	return field.EndSuffix(reply, start)
 }
@@ -80,6 +81,7 @@ func (s *Scope) CutReport(reply []byte, witness travel.Witness) (rest []byte, _ 
 	for in.More() {
 		var read, locked bool
 		place, mark := s.use(kv.ReadKey(&in)), in.Uint()
+		s.noteAccess(access{place: place, usage: usage(in.Uint())})
 		in.Flags(&read, &locked)
 		s.keys[place].locked = s.keys[place].locked || locked
 		if read {
