@@ -32,7 +32,9 @@ func TestABadReleaseIsRolledBack(t *testing.T) {
 			said := c.fails(c.deployment("greeting = \"secret\"\n"+setting+" = true", "--by", "ann")...)
 			t.Log(said)
 			contains(t, said, "version 3 was judged bad", evidence, "version 4 runs the build of version 2")
-			if version := expect(t, c.Machines[0].Gateway+"/greet", "two"); version != 4 {
+			// The flag was the fault. The text, which may be a rotated key, stays.
+			contains(t, said, "settings: does not restore front.greeting; removes front."+setting)
+			if version := expect(t, c.Machines[0].Gateway+"/greet", "secret"); version != 4 {
 				t.Errorf("version %d serves", version)
 			}
 			contains(t, c.ok("rollback"), "nothing new to do: version 4", "restores the build of version 2", "0123abc")

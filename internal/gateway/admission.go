@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -116,16 +117,27 @@ func (g *Gateway) leased(v *version) bool {
 }
 
 // Drained reports whether the gateway will never again admit to a version, and
-// has none of its requests in flight. Those of an older version that has been removed count
-// too, unless they run in processes that another version has adopted.
+// has none of its requests in flight. Those of an older version count too: a rollback
+// may have overtaken its drain, and they lose their lease together with this one.
 func (g *Gateway) Drained(number control.Version) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	v := g.versions[number]
 	return g.rights.Closed(number, g.config.Now()) && (v == nil || v.inFlight == 0) &&
-		!slices.ContainsFunc(g.removed, func(older *version) bool {
-			return older.number <= number && (older.heir == 0 || older.heir == number || older.number == number)
-		})
+		!slices.ContainsFunc(g.removed, func(older *version) bool { return older.number <= number })
+}
+
+// Own reports whether a version is Drained but for older ones. Inherited is the oldest of those with requests in its processes, or 0.
+func (g *Gateway) Own(number control.Version) (drained bool, inherited control.Version) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	v := g.versions[number]
+	for _, older := range g.removed {
+		if older.heir == number {
+			inherited = min(cmp.Or(inherited, number), older.number)
+		}
+	}
+	return v != nil && v.inFlight == 0 && g.rights.Closed(number, g.config.Now()), inherited
 }
 
 // MaxHold returns the longest that a request was held for a version's cut.

@@ -14,13 +14,16 @@ func TestAnAdoptedRequestHoldsOnlyTheVersionThatHasItsProcesses(t *testing.T) {
 		r := newRig(t, napping)
 		slow := r.start("/app/2s/")
 		synctest.Wait()
-		for _, release := range []control.Release{{Version: 3, Adopts: 1}, {Version: 5, Adopts: 3}} {
+		for _, release := range []control.Release{{Version: 2}, {Version: 3, Adopts: 1}, {Version: 5, Adopts: 3}} {
 			must.Pass(t, r.AddVersion(&release, nil))
 			r.RemoveVersion(release.Adopts)
 		}
 		r.SetRights(lease.Rights{Until: forever, Newer: lease.Window{Version: 7, Until: forever}})
-		if r.Drained(5) || !r.Drained(4) || !r.Drained(6) {
-			t.Errorf("versions 4 to 6 are drained: %v, %v, %v", r.Drained(4), r.Drained(5), r.Drained(6))
+		if idle, inherited := r.Own(2); r.Drained(2) || !idle || inherited != 0 {
+			t.Errorf("version 2 is drained: %v, by itself: %v, and has inherited from %d", r.Drained(2), idle, inherited)
+		}
+		if _, inherited := r.Own(5); inherited != 1 {
+			t.Errorf("version 5 has inherited from %d", inherited)
 		}
 		<-slow
 	})

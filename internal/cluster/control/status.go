@@ -89,6 +89,9 @@ type VersionStatus struct {
 	// Drained is set when the gateway will never admit to the version again and
 	// has no request in flight to it or to an older one. An attempt at a task counts as a request.
 	Drained bool
+	// Idle is Drained for the version's own processes alone. Inherited is the oldest version that they have adopted, and still have a request of, or 0.
+	Idle      bool    `cbor:",omitempty"`
+	Inherited Version `cbor:",omitempty"`
 	// Quiet is set when the orders ask the version to settle, and every process of it here is Quiet or cannot say.
 	Quiet bool `cbor:",omitempty"`
 	// Round is that of its orders, to which Quiet is the answer. Stirred is set if one of its processes is.

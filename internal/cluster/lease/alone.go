@@ -20,7 +20,7 @@ type word struct {
 func (r *record) noteEach(versions []control.VersionStatus) {
 	r.said = make(map[control.Version]word, len(versions))
 	for _, v := range versions {
-		w := word{drained: v.Drained}
+		w := word{drained: v.Drained || v.Idle}
 		if v.Quiet {
 			w.quiet = v.Round
 		}

@@ -84,6 +84,11 @@ func finished(status control.Status) (drained, exited control.Version) {
 		}
 		drained = v.Version
 	}
+	for _, v := range status.Versions {
+		if v.Inherited != 0 {
+			drained = min(drained, v.Inherited-1)
+		}
+	}
 	return drained, exited
 }
 

@@ -33,7 +33,8 @@ func (d *Driver) Settlers(state *State) (versions []control.Version) {
 func (d *Driver) departing(now clock.Time, someBusy bool) *State {
 	leaving := d.state.leaving()
 	for _, v := range leaving {
-		if len(leaving) == 1 || v.Build.Origin == 0 || !someBusy && !v.Build.Bad {
+		alone := len(leaving) == 1 && (!someBusy || d.state.Serving.Adopted == 0)
+		if alone || v.Build.Origin == 0 || !someBusy && !v.Build.Bad {
 			continue
 		}
 		if len(d.Leases.DrainingAlone(now, v.Version, v.Build.Timeout)) == 0 && (v.Build.Bad || d.hasSettled(now, v.Version)) {
@@ -106,12 +107,16 @@ func (s *State) unfenced() control.Version {
 	return 0
 }
 
-// depart takes one of several leaving versions out of the orders. The latest of the rest is then blue.
+// depart takes a leaving version out of the orders. The latest of the rest is then blue. If there
+// is none, blue stands for the requests of the adopted version, which has no processes of its own.
 func (s *State) depart(v Running) *State {
 	return s.edit(0, func(s *State, _ *Rollout) {
 		leaving := s.leaving()
-		s.Closing = cmp.Or(s.Closing, leaving[0].Version)
+		s.Closing = cmp.Or(s.Closing, s.Floor)
 		rest := slices.DeleteFunc(leaving, func(other Running) bool { return other.Version == v.Version })
+		if len(rest) == 0 {
+			rest = []Running{{Version: s.Serving.Adopted, Build: Build{Timeout: s.Serving.Build.Timeout}}}
+		}
 		s.Older, s.Blue = rest[:len(rest)-1], rest[len(rest)-1]
 		s.noteDeparture(v)
 	})

@@ -42,6 +42,11 @@ func (n *incident) pass(d time.Duration) {
 		status := control.Status{Machine: control.Machine{Incarnation: 1}, Oldest: ordered[0]}
 		for _, v := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(ordered, n.closing)))) {
 			own := control.VersionStatus{Version: v, Drained: v < n.state.Serving.Version && !slices.Contains(n.busy, v)}
+			if serving := n.state.Serving; slices.Contains(n.busy, serving.Adopted) && v == serving.Version {
+				own.Inherited = serving.Adopted
+			} else if slices.Contains(n.busy, serving.Adopted) {
+				own.Idle, own.Drained = own.Drained, false
+			}
 			if slices.Contains(n.Settlers(n.state), v) {
 				own.Quiet, own.Round = !slices.Contains(n.working, v), n.Leases.Round()
 			}
@@ -144,4 +149,20 @@ func TestAFixLeavesAPlaceForItsRollback(t *testing.T) {
 	n.busy = []control.Version{1, 2, 3, 4}
 	n.deployAndRollBack(true)
 	n.deployAndRollBack(true)
+}
+
+func TestABadBuildIsFencedBesideARequestThatItsRollbackHasAdopted(t *testing.T) {
+	n := newIncident(t)
+	n.facts.Blue.Adoptable, n.closing = true, []control.Version{2}
+	n.deployAndRollBack(true)
+	for range 2 {
+		n.pass(3 * n.state.Lease)
+		n.mayWrite(2, false)
+		n.mayWrite(1, true)
+		n.Driver = NewDriver(n.now, n.state, []control.Incarnation{1})
+	}
+	n.busy, n.closing = nil, nil
+	if n.pass(3 * n.state.Lease); n.state.Serving.Adopted != 1 || n.state.Active().Phase != 0 {
+		t.Errorf("in the end the state is %+v", n.state)
+	}
 }

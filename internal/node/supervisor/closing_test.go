@@ -57,7 +57,7 @@ func TestAnAttemptHoldsOnlyItsOwnVersion(t *testing.T) {
 		return &version{slots: map[string]*slot{"main": {process: &process{channel: &channel{told: control.ProcessStatus{Attempting: attempting}}}}}}
 	}
 	s := &Supervisor{versions: map[control.Version]*version{2: with(0), 3: with(1), 4: with(0)}}
-	if s.Attempting(2) || !s.Attempting(3) || s.Attempting(4) {
+	if !s.Attempting(2) || s.OldestAttempt(2) != 0 || s.OldestAttempt(3) != 1 || s.OldestAttempt(4) != 0 {
 		t.Error("an attempt of version 1 holds another than the version that has adopted it")
 	}
 }

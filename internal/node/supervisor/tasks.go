@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/placewell/placewell/internal/base/clock"
@@ -17,18 +18,32 @@ func (s *Supervisor) admit(context.Context, control.None) (control.Version, erro
 	return version, nil
 }
 
-// Attempting reports whether a process of a version may have an attempt at a task under way, for that version or one that it has adopted.
+// Attempting reports whether a process may have an attempt at a task under way, for a version or an older one.
 func (s *Supervisor) Attempting(number control.Version) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if v := s.versions[number]; v != nil {
-		for _, sl := range v.slots {
-			for _, p := range sl.processes() {
-				if oldest := p.reported().Attempting; oldest != 0 && oldest <= number {
-					return true
-				}
-			}
+	for _, v := range s.versions {
+		if oldest := v.oldestAttempt(); oldest != 0 && oldest <= number {
+			return true
 		}
 	}
 	return false
+}
+
+// OldestAttempt returns the oldest version for which the processes of the given one may have an attempt under way, or 0.
+func (s *Supervisor) OldestAttempt(number control.Version) control.Version {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return cmp.Or(s.versions[number], new(version)).oldestAttempt()
+}
+
+func (v *version) oldestAttempt() (oldest control.Version) {
+	for _, sl := range v.slots {
+		for _, p := range sl.processes() {
+			if own := p.reported().Attempting; own != 0 {
+				oldest = min(cmp.Or(oldest, own), own)
+			}
+		}
+	}
+	return oldest
 }
