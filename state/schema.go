@@ -34,6 +34,7 @@ func KeepFor(d time.Duration) Option {
 //	}
 //
 // Copy it along with the struct's other fields, and leave its contents alone. Other structs need none.
+// A struct that has one may not itself be embedded.
 type Rest = table.Rest
 
 // From declares the table's previous schema, Old, and how to convert from it. The table needs a higher

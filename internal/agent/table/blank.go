@@ -1,6 +1,7 @@
 package table
 
 import (
+	"bytes"
 	"math"
 	"reflect"
 	"slices"
@@ -17,14 +18,23 @@ func blankOf(t reflect.Type, encode encoder) (blank []byte) {
 	return nil
 }
 
-// holdsMarshaller reports whether t's own memory holds a struct or array that marshals itself.
+// readsAsBlank reports whether data decodes to a new value of p's type.
+func (p *part) readsAsBlank(data []byte) (blank bool) {
+	defer func() { _ = recover() }() // as in blankOf
+	d, back := decoder{data: bytes.Clone(data)}, reflect.New(p.typ).Elem()
+	return d.part(p, back, true) == nil && isBlank(back)
+}
+
+// holdsMarshaller reports whether t's own memory holds a value that marshals itself.
 func holdsMarshaller(t reflect.Type) bool {
 	switch {
 	case t == timeType || t == bigIntType:
+	case marshallerOf(t) != nil:
+		return true
 	case t.Kind() == reflect.Array:
-		return marshallerOf(t) != nil || holdsMarshaller(t.Elem())
+		return holdsMarshaller(t.Elem())
 	case t.Kind() == reflect.Struct:
-		return marshallerOf(t) != nil || slices.ContainsFunc(slices.Collect(t.Fields()), func(f reflect.StructField) bool { return holdsMarshaller(f.Type) })
+		return slices.ContainsFunc(slices.Collect(t.Fields()), func(f reflect.StructField) bool { return holdsMarshaller(f.Type) })
 	}
 	return false
 }

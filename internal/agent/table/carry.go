@@ -67,9 +67,12 @@ func (d decoded) carry(p *part, data []byte, whole bool) ([]byte, error) {
 }
 
 // appendRest appends the fields in rest to those of a struct, but for any that the struct declares itself.
-func appendRest(buf []byte, rest Rest, declares func(name string) bool) (_ []byte, added uint64, _ error) {
+func appendRest(buf []byte, rest Rest, carrier uint64, declares func(name string) bool) (_ []byte, added uint64, _ error) {
 	if rest.UnknownFields == "" {
 		return buf, 0, nil
+	}
+	if rest.UnknownFieldsOf != 0 && rest.UnknownFieldsOf != carrier { // No deploy would know of the copies, to check or erase them.
+		return nil, 0, errors.New("its state.Rest holds the fields of another type of struct; copy only the fields that it declares")
 	}
 	entries, err := entriesOf([]byte(rest.UnknownFields))
 	if err != nil {

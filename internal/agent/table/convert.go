@@ -51,7 +51,7 @@ func (d *Declaration) open(record []byte, use schema.Use, whole bool) (stored, e
 		if err != nil {
 			return stored{}, err
 		}
-		value, err := d.forms[place].decodeWithout(data, erased, whole && place == 0)
+		value, err := d.forms[place].decodeWith(decoder{data: data, erased: erased, replacing: whole && place == 0, converting: place > 0})
 		value.stripped = value.stripped || len(data) < len(f.data)
 		return stored{f, place, value}, err
 	}
@@ -168,14 +168,14 @@ func (d *Declaration) convert(data []byte, from, to int) ([]byte, error) {
 
 // step runs one conversion between neighbours. It decodes afresh, so a conversion may change its argument.
 func (d *Declaration) step(data []byte, from, to int) ([]byte, error) {
-	value, err := d.forms[from].decode(data)
+	old, err := d.forms[from].decodeWith(decoder{data: data, converting: true})
 	if err != nil {
 		return nil, err
 	}
 	if to < from {
-		return d.forms[to].encode(d.conversions[to].Up(value))
+		return d.forms[to].encode(d.conversions[to].Up(old.value))
 	}
-	return d.forms[to].encode(d.conversions[from].Down(value))
+	return d.forms[to].encode(d.conversions[from].Down(old.value))
 }
 
 // difference names a part in which two encoded values differ.

@@ -38,10 +38,13 @@ func (d decoded) uncarried(sameSchema bool) string {
 // A decoder reads CBOR that is known to be well formed.
 type decoder struct {
 	decoded
+	// erased has the paths of the fields to pass over.
 	erased []string
 	// replacing is set if only the unknown fields are wanted, so that a declared one need not be readable.
 	replacing bool
-	data      []byte
+	// converting is set if the value goes to a conversion, which copies each Rest into another type.
+	converting bool
+	data       []byte
 }
 
 // part decodes the next item into v. With fixed, v lies in no list, map or pointer.
@@ -193,7 +196,11 @@ func (d *decoder) structure(p *part, v reflect.Value, fixed bool) error {
 func (d *decoder) keep(p *part, v reflect.Value, unknown []entry, fixed bool) {
 	d.unknown = schema.Path(p.path, unknown[0].name)
 	if p.rest != nil {
-		v.FieldByIndex(p.rest).Set(reflect.ValueOf(Rest{string(appendStruct(nil, unknown))}))
+		rest := Rest{UnknownFields: string(appendStruct(nil, unknown))}
+		if !d.converting {
+			rest.UnknownFieldsOf = p.carrier
+		}
+		v.FieldByIndex(p.rest).Set(reflect.ValueOf(rest))
 	}
 	switch {
 	case fixed && d.kept == nil:

@@ -203,16 +203,20 @@ func (e encoders) structure(t reflect.Type, path string) encoder {
 		storedField
 		key    []byte
 		encode *encoder
-		// marshals is set if the field may be left out, and holds a value that marshals itself.
-		marshals bool
+		// marshals decodes the field. It is set if that may be left out, and holds a value that marshals itself.
+		marshals *part
 	}
 	var members []member
 	fields, _ := storedFields(t, path)
 	for _, f := range fields {
-		members = append(members, member{f, appendText(nil, f.name), e.of(f.typ, f.path), f.optional && holdsMarshaller(f.typ)})
+		m := member{storedField: f, key: appendText(nil, f.name), encode: e.of(f.typ, f.path)}
+		if f.optional && holdsMarshaller(f.typ) {
+			m.marshals, _ = partsOf(f.typ)
+		}
+		members = append(members, m)
 	}
 	slices.SortFunc(members, func(a, b member) int { return bytes.Compare(a.key, b.key) })
-	rest := restIn(t)
+	rest, carrier := restIn(t), carrierOf(t)
 	declares := func(name string) bool {
 		return slices.ContainsFunc(fields, func(f storedField) bool { return f.name == name })
 	}
@@ -226,13 +230,17 @@ func (e encoders) structure(t reflect.Type, path string) encoder {
 			m, start := &members[i], len(buf)
 			field := v.FieldByIndex(m.index)
 			var blank []byte
-			if m.marshals {
-				// If its methods always vary, its memory decides, before they can change it.
-				if blank = blankOf(m.typ, *m.encode); blank != nil && !bytes.Equal(blankOf(m.typ, *m.encode), blank) {
+			optional := m.optional
+			if m.marshals != nil {
+				switch blank = blankOf(m.typ, *m.encode); {
+				case blank == nil:
+				case m.marshals.readsAsBlank(blank): // Its methods can store a zero, which may mean something else in another build.
+					optional, blank = false, nil
+				case !bytes.Equal(blankOf(m.typ, *m.encode), blank): // They always vary, so its memory decides, before they can change it.
 					blank = nil
 				}
 			}
-			if m.optional && blank == nil && isBlank(field) {
+			if optional && blank == nil && isBlank(field) {
 				continue
 			}
 			if buf, err = (*m.encode)(append(buf, m.key...), field, depth+1); err != nil {
@@ -247,7 +255,7 @@ func (e encoders) structure(t reflect.Type, path string) encoder {
 		}
 		if rest != nil {
 			var added uint64
-			if buf, added, err = appendRest(buf, v.FieldByIndex(rest).Interface().(Rest), declares); err != nil {
+			if buf, added, err = appendRest(buf, v.FieldByIndex(rest).Interface().(Rest), carrier, declares); err != nil {
 				return nil, fmt.Errorf("%s: %w", path, err)
 			}
 			n += added

@@ -73,17 +73,16 @@ func (f *format) encode(value any) ([]byte, error) {
 }
 
 func (f *format) decode(data []byte) (any, error) {
-	decoded, err := f.decodeWithout(data, nil, false)
+	decoded, err := f.decodeWith(decoder{data: data})
 	return decoded.value, err
 }
 
-// decodeWithout passes over the fields whose paths are erased. Replacing is as in decoder.
-func (f *format) decodeWithout(data []byte, erased []string, replacing bool) (decoded, error) {
+func (f *format) decodeWith(d decoder) (decoded, error) {
 	if f.marshals {
-		data = bytes.Clone(data) // a method may keep its input, and the record is shared
+		d.data = bytes.Clone(d.data) // a method may keep its input, and the record is shared
 	}
-	d := decoder{decoded{value: f.zero()}, erased, replacing, data}
-	err := decoding.Wellformed(data)
+	d.value = f.zero()
+	err := decoding.Wellformed(d.data)
 	if err == nil {
 		err = d.part(f.root, reflect.ValueOf(d.value).Elem(), true)
 	}

@@ -52,6 +52,9 @@ type indexField struct {
 	typ        reflect.Type
 	descending bool
 	encode     func([]byte, reflect.Value) []byte
+	spelling   spelling
+	// stored encodes it as a record does.
+	stored encoder
 }
 
 // DeclareIndex adds an index to a table. A mistake in it is reported as one in the table.
@@ -73,10 +76,20 @@ func (x *Index) define(group reflect.Type, options IndexOptions) (err error) {
 		return err
 	}
 	x.name = fmt.Sprintf("%q", options.Group)
+	if x.group.spelling == respelled {
+		suffix, err := x.group.respelledName()
+		if err != nil {
+			return err
+		}
+		x.name += suffix
+	}
 	for _, o := range options.Order {
 		f, err := own.indexField(o)
 		if err != nil {
 			return err
+		}
+		if f.spelling == respelled {
+			return fmt.Errorf("%s is a %s, which marshals itself, so another build may sort its values otherwise; sort by a field of a plain type", o.Field, f.typ)
 		}
 		x.order = append(x.order, f)
 		x.name += fmt.Sprintf(", %q", o.Field)
@@ -118,6 +131,7 @@ func (f *format) indexField(o Ordering) (indexField, error) {
 	if found.encode == nil {
 		return found, fmt.Errorf("%s is a %s, and must be a string, number, boolean, array of bytes or time.Time", o.Field, p.typ)
 	}
+	found.spelling, found.stored = spellingOf(p.typ), *encoders{}.of(p.typ, o.Field)
 	return found, nil
 }
 
@@ -158,28 +172,37 @@ func orderedFloat(f float64) uint64 {
 	return math.Float64bits(f) | 1<<63
 }
 
-func (f indexField) appendInOrder(order []byte, value reflect.Value) []byte {
+// appendInOrder takes an addressable value of the field.
+func (f indexField) appendInOrder(order []byte, value reflect.Value) ([]byte, error) {
+	switch {
+	case f.spelling == respelled:
+		return f.appendRespelled(order, value)
+	case f.spelling == verbatim && !isBlank(value) && !marshalsVerbatim(value):
+		return nil, fmt.Errorf("this %s does not marshal as its own bytes, though others do; index a field of a plain type", f.typ)
+	}
 	start := len(order)
 	order = f.encode(order, value)
 	for i := start; f.descending && i < len(order); i++ {
 		order[i] = ^order[i]
 	}
-	return order
+	return order, nil
 }
 
 // groupKey takes an addressable value of the group's field.
-func (x *Index) groupKey(value reflect.Value) kv.Key {
-	return kv.Group(x.table.schema.Name, x.group.encode(kv.AppendOrdered(nil, x.name), value))
+func (x *Index) groupKey(value reflect.Value) (kv.Key, error) {
+	identity, err := x.group.appendInOrder(kv.AppendOrdered(nil, x.name), value)
+	return kv.Group(x.table.schema.Name, identity), err
 }
 
 // entry returns that of a record, given a pointer to its value.
-func (x *Index) entry(key string, value any) kv.Key {
+func (x *Index) entry(key string, value any) (kv.Key, error) {
 	record := reflect.ValueOf(value).Elem()
+	group, err := x.groupKey(record.FieldByIndex(x.group.index))
 	var order []byte
-	for _, f := range x.order {
-		order = f.appendInOrder(order, record.FieldByIndex(f.index))
+	for i := 0; i < len(x.order) && err == nil; i++ {
+		order, err = x.order[i].appendInOrder(order, record.FieldByIndex(x.order[i].index))
 	}
-	return x.groupKey(record.FieldByIndex(x.group.index)).Entry(order, key)
+	return group.Entry(order, key), err
 }
 
 // entries returns those that a stored record needs, which may be nil. After an error it may return some.
@@ -191,10 +214,13 @@ func (d *Declaration) entries(key string, record []byte, use schema.Use) (entrie
 		}
 		value := d.read(s)
 		for _, x := range d.indexes {
-			entry := x.entry(key, value)
-			if _, position := entry.SplitEntry(); len(position) > kv.MaxPosition {
+			entry, unfit := x.entry(key, value)
+			switch _, position := entry.SplitEntry(); {
+			case unfit != nil:
+				err = fmt.Errorf("the index by %s: %w", x.name, unfit)
+			case len(position) > kv.MaxPosition:
 				err = fmt.Errorf("its key and ordering fields take %d bytes in the index by %s, and the limit is %d", len(position), x.name, kv.MaxPosition)
-			} else {
+			default:
 				entries = append(entries, entry)
 			}
 		}

@@ -45,7 +45,11 @@ func List[T any](ctx context.Context, x *Index, group any, cursor string, limit 
 	case cursor != "" && (!valid || len(position) > kv.MaxPosition+1):
 		err = ErrBadCursor
 	default:
-		from, began := x.groupKey(reflect.ValueOf(group).Elem()), time.Now()
+		var from kv.Key
+		if from, err = x.groupKey(reflect.ValueOf(group).Elem()); err != nil {
+			break
+		}
+		began := time.Now()
 		from.Name += position
 		r := indexReader[T]{o.Session, x, o.authorOf(ctx).Version}
 		err = o.whileComplete(ctx, x, func() (err error) {
@@ -102,7 +106,7 @@ func (r indexReader[T]) page(ctx context.Context, from kv.Key, limit int, add fu
 }
 
 // CursorAt returns the cursor of a page that begins at the given values of the first ordering fields.
-func (x *Index) CursorAt(values []any) (cursor string, _ error) {
+func (x *Index) CursorAt(values []any) (cursor string, err error) {
 	var position []byte
 	for i, value := range values {
 		if i >= len(x.order) || reflect.TypeOf(value) != x.order[i].typ {
@@ -110,7 +114,9 @@ func (x *Index) CursorAt(values []any) (cursor string, _ error) {
 		}
 		addressable := reflect.New(x.order[i].typ).Elem()
 		addressable.Set(reflect.ValueOf(value))
-		position = x.order[i].appendInOrder(position, addressable)
+		if position, err = x.order[i].appendInOrder(position, addressable); err != nil {
+			return "", err
+		}
 	}
 	return indexCursor(string(position)), nil
 }
@@ -139,16 +145,22 @@ func (r indexReader[T]) follow(ctx context.Context, entries []kv.Read) ([]listed
 	for i, entry := range entries {
 		if key := entry.Key.Indexed().Name; stored[i].Revision != 0 {
 			value, err := decode[T](d, stored[i].Value, r.session.use(d))
+			var needed kv.Key
+			if err == nil {
+				needed, err = r.index.entry(key, &value)
+			}
 			if err != nil {
 				return nil, fmt.Errorf("key %.80q: %w", key, err)
 			}
-			records[i] = listed[T]{r.index.entry(key, &value).Name, key, value, len(key) + len(stored[i].Value)}
+			records[i] = listed[T]{needed.Name, key, value, len(key) + len(stored[i].Value)}
 		}
 		if records[i].entry != entry.Key.Name {
 			stale = append(stale, entry)
 		}
 	}
-	_ = walk.Each(stale, func(entry kv.Read) error { return kv.Prune(ctx, store, r.version, entry) }) // It only spares the next reader.
+	if len(stale) > 0 && r.session.admit(ctx, true) == nil { // A version that may not write may never serve.
+		_ = walk.Each(stale, func(entry kv.Read) error { return kv.Prune(ctx, store, r.version, entry) }) // It only spares the next reader.
+	}
 	slices.SortFunc(records, func(a, b listed[T]) int { return strings.Compare(a.entry, b.entry) })
 	return records, nil
 }

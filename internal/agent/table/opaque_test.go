@@ -73,8 +73,10 @@ func TestAValueThatMarshalsItselfIsReadOnlyByItsMethods(t *testing.T) {
 }
 
 // A seesaw has weight on one side. Marshalling it calls tilt, which stands for another goroutine.
+// A blank one would not read back as blank, and so may be left out.
 type seesaw struct {
 	left, right byte
+	read        bool
 	tilt        func()
 }
 
@@ -88,7 +90,7 @@ func (s *seesaw) MarshalBinary() ([]byte, error) {
 }
 
 func (s *seesaw) UnmarshalBinary(data []byte) error {
-	s.left, s.right = data[0], data[1]
+	s.left, s.right, s.read = data[0], data[1], true
 	return nil
 }
 

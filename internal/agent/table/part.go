@@ -15,6 +15,8 @@ import (
 type Rest struct {
 	// UnknownFields is their names and values in CBOR. It is exported so that a call can copy it.
 	UnknownFields string `json:"-" xml:"-"`
+	// UnknownFieldsOf is the carrierOf the struct that they were read into, or 0 if a conversion may put them in any.
+	UnknownFieldsOf uint64 `json:"-" xml:"-"`
 }
 
 var restType = reflect.TypeFor[Rest]()
@@ -34,8 +36,9 @@ type part struct {
 	members map[string]member
 	// structs names the members that are structs themselves.
 	structs []string
-	// rest is the index of a struct's Rest, or nil.
-	rest []int
+	// rest is the index of a struct's Rest, or nil. Only a struct with one has a carrier.
+	rest    []int
+	carrier uint64
 }
 
 type member struct {
@@ -57,9 +60,8 @@ func partsOf(t reflect.Type) (*part, []schema.Field) {
 	moving := map[*part]bool{}
 	root.findMoving(false, moving)
 	for i, p := range w.structs {
-		w.fields[i].Closed = p != nil && p.rest == nil && moving[p]
-		if p != nil && p.rest != nil {
-			w.fields[i].Carrier = xxhash.Sum64String(p.typ.PkgPath() + " " + p.typ.String())
+		if p != nil {
+			w.fields[i].Closed, w.fields[i].Carrier = p.rest == nil && moving[p], p.carrier
 		}
 	}
 	return root, w.fields
@@ -113,7 +115,7 @@ func (w *partWriter) part(t reflect.Type, at int) *part {
 func (w *partWriter) members(p *part) {
 	fields, _ := storedFields(p.typ, "")
 	slices.SortFunc(fields, byName)
-	p.members, p.rest = map[string]member{}, restIn(p.typ)
+	p.members, p.rest, p.carrier = map[string]member{}, restIn(p.typ), carrierOf(p.typ)
 	for _, f := range fields {
 		m := member{f.index, w.field(f.typ, schema.Path(p.path, f.name))}
 		p.members[f.name] = m
@@ -153,20 +155,26 @@ func (p *part) findMoving(moves bool, moving map[*part]bool) {
 	}
 }
 
-// restIn returns the index of the Rest of a struct, or else of a struct that it embeds, or nil.
-func restIn(t reflect.Type) (index []int) {
+// restIn returns the index of a struct's own Rest, or nil.
+func restIn(t reflect.Type) []int {
 	for f := range t.Fields() {
 		if isRest(f) {
 			return f.Index
 		}
-		if name, _, _ := strings.Cut(tagOf(f), ","); index != nil || !f.Anonymous || name != "" || f.Type.Kind() != reflect.Struct {
-			continue
-		}
-		if inner := restIn(f.Type); inner != nil {
-			index = slices.Concat(f.Index, inner)
-		}
 	}
-	return index
+	return nil
+}
+
+// carrierOf names the structs among which a Rest may be copied: those that Go lets a program convert to each other. It is 0 if t has no Rest.
+func carrierOf(t reflect.Type) uint64 {
+	if restIn(t) == nil {
+		return 0
+	}
+	var fields []byte
+	for f := range t.Fields() {
+		fields = fmt.Appendln(fields, f.Name, f.Type)
+	}
+	return xxhash.Sum64(fields)
 }
 
 func isRest(f reflect.StructField) bool { return f.Type == restType && f.IsExported() }

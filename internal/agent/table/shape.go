@@ -151,6 +151,9 @@ func storedFields(t reflect.Type, parent string) ([]storedField, error) {
 		case f.Name == "_" || isRest(f):
 		case tag == "-":
 			return nil, unfit(path, "its tag would leave it out; add the tag cbor:%q", f.Name)
+		case inline && f.Type.Kind() == reflect.Struct && restIn(f.Type) != nil:
+			return nil, unfit(path, "it is embedded and has a state.Rest, but nothing tells its undeclared fields from those of %s; "+
+				"embed a struct that has the same fields and no Rest, and move the Rest to the outermost struct", t)
 		case inline && f.Type.Kind() == reflect.Struct:
 			embedded, err := storedFields(f.Type, path)
 			if err != nil {

@@ -1,0 +1,86 @@
+package table
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"reflect"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/fxamacker/cbor/v2"
+)
+
+// Entries outlive the build that wrote them. Of a type that marshals itself, only the bytes that it writes mean the
+// same in the next build, so its entries depend on those and not on its memory.
+
+// A spelling says how an indexed field's stored form relates to its memory.
+type spelling int
+
+const (
+	// noMethods is that of a type which the table encodes.
+	noMethods spelling = iota
+	// verbatim is that of a string or array that marshals as its own bytes, as a UUID does. Each value is checked.
+	verbatim
+	// respelled is that of any other type with methods, such as an enum that is stored by name. It has no lasting order.
+	respelled
+)
+
+var errVaries = errors.New("its methods marshal one value in several ways, so its group could not be found; index a field of a plain type")
+
+// spellingOf takes a type that has an orderedEncoder.
+func spellingOf(t reflect.Type) spelling {
+	sample := reflect.New(t).Elem()
+	switch {
+	case !holdsMarshaller(t):
+		return noMethods
+	case marshallerOf(t) == nil: // Its elements have the methods.
+		return respelled
+	case t.Kind() == reflect.String:
+		sample.SetString(" Sample-1 ")
+	case t.Kind() == reflect.Array:
+		for i := range t.Len() {
+			sample.Index(i).SetUint(uint64(i + 1))
+		}
+	default:
+		return respelled
+	}
+	if marshalsVerbatim(sample) {
+		return verbatim
+	}
+	return respelled
+}
+
+// marshalsVerbatim takes an addressable string or array of bytes, on which its methods need not work.
+func marshalsVerbatim(v reflect.Value) bool {
+	var own []byte
+	if v.Kind() == reflect.String {
+		own = []byte(v.String())
+	} else {
+		own = v.Bytes()
+	}
+	data, err := guard(func([]byte) ([]byte, error) { return cbor.Marshal(v.Addr().Interface()) }, nil)
+	return err == nil && (bytes.Equal(data, appendText(nil, own)) || bytes.Equal(data, append(appendHead(nil, cborBytes, uint64(len(own))), own...)))
+}
+
+// appendRespelled appends what a group's value is stored as. A zero that cannot be stored has a group too, since a record may lack the field.
+func (f indexField) appendRespelled(buf []byte, v reflect.Value) ([]byte, error) {
+	stored := func([]byte) ([]byte, error) { return f.stored(nil, v, 0) }
+	data, err := guard(stored, nil)
+	switch {
+	case err != nil && isBlank(v):
+		return buf, nil
+	case err != nil:
+		return nil, err
+	}
+	if again, _ := guard(stored, nil); !bytes.Equal(again, data) {
+		return nil, errVaries
+	}
+	return append(buf, data...), nil
+}
+
+// respelledName returns what a respelled group adds to its index's name. A record that lacks the field reads as the
+// zero, and so lies in another group once that means something else. The index must then be filled again.
+func (f indexField) respelledName() (string, error) {
+	zero, err := f.appendRespelled(nil, reflect.New(f.typ).Elem())
+	return fmt.Sprintf(" as marshalled (zero %08x)", uint32(xxhash.Sum64(zero))), err
+}

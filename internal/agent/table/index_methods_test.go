@@ -1,0 +1,115 @@
+package table_test
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/placewell/placewell/internal/agent/table"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/store/memory"
+	"github.com/placewell/placewell/state"
+	"github.com/placewell/placewell/state/statetest"
+)
+
+type cargo[T any] struct {
+	Ship  int
+	Value T
+}
+
+func indexedBy[T any]() (*state.Table[cargo[T]], *state.Index[T, cargo[T]]) {
+	held := statetest.NewTable[cargo[T]]("held")
+	return held, state.NewIndex[T](held, "Value")
+}
+
+func expectListed[G, T any](ctx context.Context, t *testing.T, x *state.Index[G, T], group G, want int) {
+	t.Helper()
+	if page, _, err := x.List(ctx, group, "", 10); len(page) != want || err != nil {
+		t.Errorf("the group %v lists %v, %v, and has %d records", group, page, err, want)
+	}
+}
+
+func TestAnIndexByAnEnumOutlastsItsNumbers(t *testing.T) {
+	single, bySingle := indexedBy[status]()
+	array, byArray := indexedBy[[1]status]()
+	singles, arrays := (&harbour{t: t, store: memory.New()}).deploy(single), (&harbour{t: t, store: memory.New()}).deploy(array)
+	must.Pass(t, single.Put(singles, "k", cargo[status]{Value: 1}))
+	must.Pass(t, array.Put(arrays, "k", cargo[[1]status]{Value: [1]status{1}}))
+	renumber(t, "open", "held", "paid")
+	for paid, number := range []status{1, 2} {
+		expectListed(singles, t, bySingle, number, paid)
+		expectListed(arrays, t, byArray, [1]status{number}, paid)
+	}
+}
+
+func TestAnIndexIsFilledAgainOnceItsZeroMeansSomethingElse(t *testing.T) {
+	h, before := &harbour{t: t, store: memory.New()}, statetest.NewTable[struct{ Ship int }]("held")
+	must.Pass(t, before.Put(h.deploy(before), "lacks the field", struct{ Ship int }{}))
+	for _, zero := range []string{"open", "draft"} {
+		renumber(t, zero, "paid")
+		held, byStatus := indexedBy[status]()
+		ctx := h.deploy(held)
+		if _, _, err := byStatus.List(ctx, 0, "", 1); !errors.Is(err, state.ErrIndexIncomplete) {
+			t.Errorf("before it was filled for %s: %v", zero, err)
+		}
+		h.sweep()
+		expectListed(ctx, t, byStatus, 0, 1)
+	}
+}
+
+type (
+	identifier [4]byte
+	salted     string
+)
+
+func (id identifier) MarshalBinary() ([]byte, error) { return id[:], nil }
+func (s salted) MarshalBinary() ([]byte, error)      { return []byte(rand.Text()), nil }
+func (*salted) UnmarshalBinary([]byte) error         { return nil }
+
+func (id *identifier) UnmarshalBinary(data []byte) error {
+	copy(id[:], data)
+	return nil
+}
+
+func TestAnIndexTakesOnlyMethodsThatItCanRelyOn(t *testing.T) {
+	sorted, _ := indexedBy[status]()
+	state.NewIndex[int](sorted, "Ship", state.Ascending("Value"))
+	varying, _ := indexedBy[salted]()
+	for cause, unfit := range map[string]table.Any{"sort its values otherwise": sorted, "in several ways": varying} {
+		if _, err := table.Describe([]table.Any{unfit}); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("got %v, want %q", err, cause)
+		}
+	}
+
+	ids := statetest.NewTable[cargo[identifier]]("held")
+	byID := state.NewIndex[identifier](ids, "Value", state.Descending("Value"))
+	if got := must.Have(table.Describe([]table.Any{ids}))(t)[0].Indexes; !slices.Equal(got, []string{`"Value", "Value" descending in schema 0`}) {
+		t.Errorf("an index of v0.7.0 would be filled again, as %q", got)
+	}
+	ctx := (&harbour{t: t, store: memory.New()}).deploy(ids)
+	must.Pass(t, ids.Put(ctx, "k", cargo[identifier]{Value: identifier{7}}))
+	expectListed(ctx, t, byID, identifier{7}, 1)
+}
+
+func TestAVersionThatMayNotWriteDeletesNoEntry(t *testing.T) {
+	h := &harbour{t: t, store: memory.New()}
+	serving := h.deploy(indexedCrates)
+	must.Pass(t, indexedCrates.Put(serving, "k", crate{Ship: 1}))
+
+	// Its conversion has the mistake that a Check is there to find.
+	bad := statetest.NewTable[crate]("crates", state.Number(1), state.From(func(crate) crate { return crate{} }, nil))
+	badByShip := state.NewIndex[int](bad, "Ship", state.Ascending("Deck"), state.SameSince(0))
+	checking := table.NewSession(table.Config{Store: h.store, Version: 2, Tables: []table.Any{bad}, Gate: func(_ context.Context, write bool) error {
+		if write {
+			return outcome.Refused("before its cut")
+		}
+		return nil
+	}})
+	defer checking.Close()
+	expectListed(context.WithValue(t.Context(), table.SessionKey{}, checking), t, badByShip, 1, 0)
+	expectListed(serving, t, byShip, 1, 1)
+}
