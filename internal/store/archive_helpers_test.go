@@ -39,11 +39,9 @@ func (c *cluster) backupDirectory() kv.BackupTarget {
 
 // progress gives a shard's servers the plan, as the manager does, and returns its leader's progress.
 func (a *archived) progress(shard int) kv.BackupProgress {
-	plan := a.plan
-	plan.InForce = kv.InstantOf(time.Now())
 	for _, address := range a.shards.Shards[shard] {
 		ctx, cancel := context.WithTimeout(a.t.Context(), time.Second)
-		_ = a.manager.PlanBackup(ctx, address, plan) // The server may be down.
+		_ = a.manager.PlanBackup(ctx, address, a.plan) // The server may be down.
 		cancel()
 	}
 	return a.manager.Inspect(a.t.Context(), a.shards.Shards[shard]).Backup

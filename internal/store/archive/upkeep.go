@@ -43,7 +43,7 @@ func (c *Chain) outline() {
 // may call it, and not while it puts a base. It also deletes the chains that ended before that instant and the oldest base that it keeps.
 func (a *Archive) Prune(ctx context.Context, catalog Catalog, own string, horizon kv.Instant) error {
 	at := slices.IndexFunc(catalog, func(c *Chain) bool { return c.Name == own })
-	if at < 0 {
+	if at < 0 || len(catalog[at].Bases) == 0 {
 		return nil
 	}
 	chain, horizon := catalog[at], catalog.latestBy(horizon)
@@ -56,7 +56,7 @@ func (a *Archive) Prune(ctx context.Context, catalog Catalog, own string, horizo
 		return err
 	}
 	for _, c := range catalog {
-		if c != chain && len(kept) > 0 && c.End().Instant < min(horizon, kept[0].Instant) {
+		if c != chain && c.End().Instant < min(horizon, kept[0].Instant) {
 			unneeded = append(unneeded, c.objects...)
 		}
 	}
@@ -110,7 +110,7 @@ func (a *Archive) unneeded(ctx context.Context, c *Chain, kept []Base, horizon k
 		// A directory writes a segment under its name with a dot before it. One that was left so goes when the segment would.
 		isSegment := scans(strings.Replace(strings.TrimPrefix(name, c.Name+"/"), "/.", "/", 1), segmentForm, &s.After, &s.Last, &s.Instant, &s.State)
 		// Log from before the first base has keys that a restore to an earlier instant must keep.
-		passed := s.Instant < horizon && len(kept) > 0 && !slices.ContainsFunc(kept, func(b Base) bool { return s.Last >= b.Index })
+		passed := s.Instant < horizon && !slices.ContainsFunc(kept, func(b Base) bool { return s.Last >= b.Index })
 		if isFile && known && !needed[object] || isSegment && passed && s != c.End() {
 			names = append(names, name)
 		}
