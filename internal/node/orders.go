@@ -124,7 +124,7 @@ func (n *node) status() control.Status {
 	notices, disconnected := n.notices.List(), false
 	for i := range status.Versions {
 		v := &status.Versions[i]
-		v.Drained = n.gateway.Drained(v.Version) && !n.supervisor.Attempting(v.Version)
+		n.noteDrained(v)
 		v.MaxHold = n.gateway.MaxHold(v.Version)
 		var silent []string
 		if router := n.routers[v.Version]; router != nil {
