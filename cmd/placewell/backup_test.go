@@ -43,3 +43,13 @@ func TestAnEmptyBackupReplacesNoOther(t *testing.T) {
 		t.Errorf("the file was replaced, with %v", err)
 	}
 }
+
+func TestABackupIsPrivateWhateverItReplaces(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "backup")
+	must.Pass(t, backUp(t, path, "old records"))
+	must.Pass(t, os.Chmod(path, 0o644))
+	must.Pass(t, backUp(t, path, "new records"))
+	if mode := must.Have(os.Stat(path))(t).Mode(); mode != 0o600 {
+		t.Errorf("its mode is %v", mode)
+	}
+}

@@ -153,3 +153,18 @@ func TestACopyTakesTheLaterErasuresOfItsTable(t *testing.T) {
 		c.equal(histories["before"].Erasures[0], histories["users"].Erasures[0])
 	})
 }
+
+func TestAFileWithOnlyTheRuntimesNotesCountsAsEmpty(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c := startCluster(t, 1, 0, shortLease)
+		c.addStore()
+		store := c.storeClient()
+		for records, space := range []string{kv.IndexStateSpace, "notes"} {
+			_, _, err := store.Swap(t.Context(), kv.Write{Key: kv.Key{Space: space, Name: "a"}, Always: true})
+			c.ok(err)
+			var file bytes.Buffer
+			c.ok(store.Backup(t.Context(), &file))
+			c.equal(must(kv.CountRecords(&file))(t), records)
+		}
+	})
+}

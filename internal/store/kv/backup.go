@@ -10,6 +10,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 )
 
@@ -104,9 +105,15 @@ func (c *Client) Spaces(ctx context.Context) ([]string, error) {
 	return slices.Sorted(maps.Keys(names)), nil
 }
 
-// CountRecords returns how many records a backup holds.
+// CountRecords returns how many records a backup holds. It leaves out the runtime's notes
+// on walks, indexes, jobs and schedules, which a store gets even while it waits for its restore.
 func CountRecords(backup io.Reader) (records int, err error) {
-	err = readBackup(backup, func(p *Page) error { records += len(p.Entries); return nil })
+	err = readBackup(backup, func(p *Page) error {
+		if !strings.HasPrefix(p.Next.From.Space, "/") {
+			records += len(p.Entries)
+		}
+		return nil
+	})
 	return records, err
 }
 
