@@ -9,6 +9,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/records"
+	"github.com/placewell/placewell/internal/manager/rollout"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
@@ -108,5 +109,18 @@ func TestASurveyDoesNotHoldUpTheCopyOfTheHistories(t *testing.T) {
 		})
 		c.equal(claim.Survey, mark)
 		c.eventually("the survey has ended", func() bool { return !c.status().Store.Reading })
+	})
+}
+
+func TestARestoredBuildWaitsForMachinesThatReturnLate(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c := startCluster(t, 1, 1, shortLease)
+		c.deploy("b1", build(1, ""))
+		restore := c.backUp()
+		c.puppets[0].stop()
+		restore(false)
+		time.Sleep(rollout.DefaultPatience + time.Minute)
+		c.addPuppet("late")
+		c.eventually("the build serves", func() bool { return c.status().Serving != 0 })
 	})
 }

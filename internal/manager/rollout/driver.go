@@ -230,6 +230,8 @@ func (d *Driver) starting(now clock.Time, wall time.Time, r Rollout, facts Facts
 		return Action{Commit: d.state.cut(r.Version, facts.Warning, d.wallOfCut(now, wall))}
 	case d.scheduled:
 		return action
+	case r.FollowsRestore() && r.Version == d.state.Last:
+		// Nothing else could serve, so the build waits for as long as its machines take to return.
 	case d.waited(now) >= r.Patience:
 		reason := fmt.Sprintf("not ready after %v: %s", r.Patience, facts.Waiting)
 		return Action{Commit: d.state.drop(r.Version, reason, wall)}
