@@ -109,23 +109,14 @@ func restoreTableCommand() *cobra.Command {
 }
 
 func (o operator) copyTable(ctx context.Context, past *restore.Past, store *kv.Client, table admin.CopiedTable) error {
-	sameGeneration, err := store.KeepToGeneration(ctx)
-	if err != nil {
-		return err
-	}
 	var forms agenttable.FormSets
 	records, err := past.EachRecord(ctx, table.From, forms.Add)
 	if err != nil || records == 0 {
 		return cmp.Or(err, fmt.Errorf("table %s had no records as of %v", table.From, past.At))
 	}
-	_, err = past.CopyTable(ctx, table.From, store, table.Name, func(ctx context.Context, _ string) (uint64, error) {
-		version, err := o.BeginCopy(ctx, admin.TableCopy{CopiedTable: table, Holds: forms.Sets()})
-		// A later generation refuses this version, so one check covers every write that is made as it.
-		return version, cmp.Or(sameGeneration(ctx), err)
+	err = past.RestoreTable(ctx, table.From, store, table.Name, func(ctx context.Context, _ string) (uint64, error) {
+		return o.BeginCopy(ctx, admin.TableCopy{CopiedTable: table, Holds: forms.Sets()})
 	})
-	if err == nil {
-		err = sameGeneration(ctx)
-	}
 	if err != nil {
 		return err
 	}

@@ -8,5 +8,5 @@
   The shards' refusal stays, for writes that are already on their way. The question to the first shard and its cache are gone.
 - **Cost:** One more read for each write of a job, which also needs the job's own shard. Choosing the number takes about a millisecond at each start.
 - **Not taken:** A cached permit would have to be dropped at every kind of loss, and a client does not hear of them all.
-- **Not covered:** The run that the backup names may write until the job next starts, about 12 s after the restore.
+- **Since covered:** The run that the backup names could write for about 12 s more. A restore now begins a generation, which refuses its whole version.
 - **Test:** `TestAJobsFormerRunsStayRefusedAfterARestoreAndAnAddedShard`.

@@ -7,4 +7,4 @@
   store` does so around its snapshots and its seal. Each page of a scan now carries its shard's generation, so a `Scan` or an `export` fails in any
   but the one of its first page.
 - **Cost:** Two more looks at the shards for each of those commands. A shard of v0.7.0 does not give its generation to a scan.
-- **Test:** `TestWorkOfSeveralStepsFailsInAnotherGeneration`.
+- **Test:** `TestATablesCopyFailsInAnotherGeneration` and `TestWorkOfSeveralStepsFailsInAnotherGeneration`.

@@ -22,6 +22,23 @@ const tableWriters = 64
 // A Permit returns the version as which records may now be copied into a table, or why they may not.
 type Permit func(ctx context.Context, table string) (version uint64, _ error)
 
+// RestoreTable is CopyTable for a store that may go back meanwhile. It fails in any generation but the one in which it began.
+func (p *Past) RestoreTable(ctx context.Context, table string, into *kv.Client, as string, permit Permit) error {
+	sameGeneration, err := into.KeepToGeneration(ctx)
+	if err != nil {
+		return err
+	}
+	_, err = p.CopyTable(ctx, table, into, as, func(ctx context.Context, table string) (uint64, error) {
+		version, err := permit(ctx, table)
+		// A later generation refuses this version, so one check covers every write that is made as it.
+		return version, cmp.Or(sameGeneration(ctx), err)
+	})
+	if err != nil {
+		return err
+	}
+	return sameGeneration(ctx)
+}
+
 // CopyTable writes a table's records into another table of a store, and returns how many there are.
 // That table may have only records that this call would write, so after an error it may be run again.
 func (p *Past) CopyTable(ctx context.Context, table string, into kv.Store, as string, permit Permit) (int64, error) {

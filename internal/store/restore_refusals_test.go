@@ -3,6 +3,7 @@ package store_test
 import (
 	"context"
 	"errors"
+	"math"
 	"os"
 	"testing"
 
@@ -54,5 +55,22 @@ func TestARestoredShardThatShippedNothingIsNotReplacedUnasked(t *testing.T) {
 	order.Managers = afterARestore{restore.Unmanaged{Client: next.client(pki.Admin), BeginGeneration: next.beginGeneration}}
 	if err := a.restoreInto(t.Context(), next, order); !errors.Is(err, restore.ErrLoss) {
 		t.Fatalf("the restore gave %v", err)
+	}
+}
+
+func TestATablesCopyFailsInAnotherGeneration(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.addShard(1, "")
+	fill(t, c.store(), "kept", 20)
+	a := c.startBackup(c.backupDirectory())
+	at := a.awaitShipped()
+	past := must.Have(restore.Fetch(t.Context(), a.archive, a.catalog(), at, a.dir))(t)
+	defer past.Close()
+	err := past.RestoreTable(t.Context(), "kept", c.client(pki.Admin), "copy", func(ctx context.Context, _ string) (uint64, error) {
+		return math.MaxInt64, c.beginGeneration(ctx)
+	})
+	if !errors.Is(err, kv.ErrOtherGeneration) {
+		t.Errorf("the copy gave %v", err)
 	}
 }
