@@ -17,6 +17,11 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "No manager leads, so machines stop serving as their leases end."}
+      - alert: PlacewellNoMachineServes
+        expr: placewell_machines{state="up"} == 0 and on() placewell_serving_version > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "No machine is up, so requests fail and nothing counts them. Run `placewell status`."}
       - alert: PlacewellStoreProblem
         expr: placewell_store_problem == 1
         for: 1m
