@@ -134,19 +134,22 @@ func TestReplicasThatLeakAreReplacedInTurn(t *testing.T) {
 		}
 		return s.running("front", "greeter", "reports") == 2 && len(first) == 2
 	})
-	// Each grows in one request, since it could be replaced between two. A gateway
-	// may pass a request on, so the request names the process.
+	// A gateway may pass a request on, so the request names the process. One may be replaced before its last step.
+	const step, nearItsLimit = 20, 380
+	held := 0
 	growBoth := func(mib int) {
-		for _, pid := range first {
-			must.Eventually(t, "the replica has grown", func() bool {
-				return slices.ContainsFunc(c.Machines, func(machine *local.Member) bool {
-					a := send(fresh, http.MethodPost, fmt.Sprint(machine.Gateway, "/grow/", mib, "?process=", pid))
-					if a.status != http.StatusOK {
-						t.Fatal(a)
-					}
-					return a.body == fmt.Sprint(pid, mib)
+		for ; held < mib; held += step {
+			for _, pid := range first {
+				must.Eventually(t, "the replica has grown", func() bool {
+					return held >= nearItsLimit && syscall.Kill(pid, 0) != nil || slices.ContainsFunc(c.Machines, func(machine *local.Member) bool {
+						a := send(fresh, http.MethodPost, fmt.Sprint(machine.Gateway, "/grow/", held+step, "?process=", pid))
+						if a.status != http.StatusOK {
+							t.Fatal(a)
+						}
+						return a.body == fmt.Sprint(pid, held+step)
+					})
 				})
-			})
+			}
 		}
 	}
 

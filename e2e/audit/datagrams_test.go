@@ -42,18 +42,19 @@ func startPadded(t *testing.T) *rig {
 	return r
 }
 
-// disturb records a fault of the network, which must meet some packets.
+// disturb records a fault of the network, and runs meanwhile once that has met a packet.
+// A connection whose calls all go as datagrams may be silent for a minute.
 func (r *rig) disturb(f Fault, paths []rule, condition, action rule, meanwhile func()) {
 	r.t.Helper()
 	r.fault(f, func(*Fault) {
-		lift := r.filter(paths, condition, action)
-		defer func() {
-			packets := lift()
-			r.logf("it met %d packets", packets)
-			if packets == 0 {
-				r.t.Errorf("%q met no packet, so it shows nothing", f.Name)
+		met, lift := r.countingFilter(paths, condition, action)
+		defer func() { r.logf("it met %d packets", lift()) }()
+		for began := time.Now(); met() == 0; time.Sleep(5 * time.Millisecond) {
+			if time.Since(began) > commandPatience {
+				r.t.Fatalf("%q met no packet, so it shows nothing", f.Name)
 			}
-		}()
+		}
+		r.logf("it has met a packet")
 		meanwhile()
 	})
 }

@@ -81,6 +81,12 @@ func between(direction string, side, peers []*local.Member) (paths []rule) {
 
 // filter does something to the packets on some paths that meet a condition. Lifting it returns their number.
 func (r *rig) filter(paths []rule, condition, action rule) (lift func() (packets uint64)) {
+	_, lift = r.countingFilter(paths, condition, action)
+	return lift
+}
+
+// countingFilter is filter, with a count that can be read meanwhile.
+func (r *rig) countingFilter(paths []rule, condition, action rule) (met, lift func() (packets uint64)) {
 	var filter nftables.Conn
 	table := filter.AddTable(&nftables.Table{Family: nftables.TableFamilyIPv4, Name: fmt.Sprint("cut", filters.Add(1))})
 	chain := filter.AddChain(&nftables.Chain{Table: table, Name: "cut", Hooknum: nftables.ChainHookPrerouting, Priority: nftables.ChainPriorityRaw})
@@ -90,11 +96,12 @@ func (r *rig) filter(paths []rule, condition, action rule) (lift func() (packets
 		filter.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: slices.Concat(path, condition, count, action)})
 	}
 	must.Pass(r.t, filter.Flush())
-	return func() uint64 {
-		met := must.Have(filter.GetObject(counter))(r.t)
+	met = func() uint64 { return must.Have(filter.GetObject(counter))(r.t).(*nftables.CounterObj).Packets }
+	return met, func() uint64 {
+		packets := met()
 		filter.DelTable(table)
 		must.Pass(r.t, filter.Flush())
-		return met.(*nftables.CounterObj).Packets
+		return packets
 	}
 }
 

@@ -5,6 +5,7 @@ package scenario
 import (
 	"context"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -12,6 +13,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -62,7 +64,13 @@ func TestRepliesDroppedBehindAProxyThatRetries(t *testing.T) {
 				time.Sleep(100 * time.Millisecond)
 				got = try()
 			}
-			if again := try(); got.outcome != "done" || again.body != got.body ||
+			// A gateway whose clients give up this soon refuses whatever cannot start at once, a repeat included.
+			again := try()
+			for tries := 0; tries < 100 && again.outcome == "refused" && strings.HasPrefix(again.body, "the service is overloaded"); tries++ {
+				time.Sleep(100 * time.Millisecond)
+				again = try()
+			}
+			if got.outcome != "done" || again.body != got.body ||
 				again.header.Get("Placewell-Original-Version") != got.body[:1] {
 				t.Errorf("request %s, given up after %s: %+v, then %+v", id, patience, got, again)
 			}
@@ -93,23 +101,35 @@ func TestProcessRestartedOnAnotherVersionsPort(t *testing.T) {
 		machines := r.status().Machines
 		return machines[slices.IndexFunc(machines, func(m admin.Machine) bool { return m.Name == r.Machines[0].Name })].Processes
 	}
-	before := processes()
-	swapped := func(p admin.Process) bool {
-		return slices.ContainsFunc(before, func(old admin.Process) bool { return old.Address == p.Address && old.Version < p.Version })
-	}
-	// A process takes the lowest free port, and they all restart in no set order.
-	must.Eventually(t, "the new version has a port of the old", func() bool {
-		if slices.ContainsFunc(processes(), swapped) {
-			return true
-		}
+	// restart kills a process, calls meanwhile before its node can notice, and returns the successor once that serves.
+	restart := func(p admin.Process, meanwhile func()) (next admin.Process) {
 		r.Machines[0].Pause()
-		for _, pid := range local.Tree(r.Machines[0].PID())[1:] {
-			must.Pass(t, syscall.Kill(pid, syscall.SIGKILL))
-		}
+		must.Pass(t, syscall.Kill(p.PID, syscall.SIGKILL))
+		meanwhile()
 		r.Machines[0].Resume()
-		time.Sleep(700 * time.Millisecond)
-		return false
+		must.Eventually(t, "the process has restarted", func() bool {
+			return slices.ContainsFunc(processes(), func(now admin.Process) bool {
+				next = now
+				return now.Version == p.Version && now.PID != p.PID && slices.Equal(now.Modules, p.Modules)
+			})
+		})
+		return next
+	}
+	before := processes()
+	t.Logf("%+v", before)
+	older, newer := before[0], before[len(before)-1]
+	// A process takes the lowest free port. So the old one is kept off its own until the new one has taken that.
+	var blocker net.PacketConn
+	aside := restart(older, func() {
+		must.Eventually(t, "its port is free", func() bool {
+			blocker, _ = net.ListenPacket("udp", older.Address)
+			return blocker != nil
+		})
 	})
+	newerNow := restart(newer, func() { blocker.Close() })
+	if olderNow := restart(aside, func() {}); older.Version >= newer.Version || newerNow.Address != older.Address || olderNow.Address != newer.Address {
+		t.Fatalf("the versions have not swapped ports: %+v became %+v", before, processes())
+	}
 	stop := r.keepAsking()
 	time.Sleep(2 * time.Second)
 	must.Pass(t, heal())

@@ -74,11 +74,11 @@ func TestADrainingMachineIsTheFirstToGiveUpAModule(t *testing.T) {
 	}
 }
 
-// Only three seeds of the first 1,000 show it, so a change of the planner may hide it without fixing it.
+// Only three seeds of the first 1,000 show it, so a change of the planner may hide it without fixing it. Then look for others with -upsets 1000.
 func TestADrainDoesNotWaitForAModuleThatIsShortOfReplicas(t *testing.T) {
 	t.Parallel()
 	wrong := errors.Join(checkDrained(upsetInAnOutage(t, 550)), checkDrained(upsetInAnOutage(t, 771)))
-	knownbug.ExpectRace(t, "drain-waits-for-a-regrouping", wrong)
+	knownbug.Expect(t, "drain-waits-for-a-regrouping", wrong)
 }
 
 func TestNoRepairOrDrainWaitsForItsTurnInARegrouping(t *testing.T) {

@@ -19,11 +19,12 @@ var layoutEpisodes = []episode{
 	{"no-fault", func(w *world) {
 		w.awaitService()
 		since, firstRequest := time.Now(), w.model.newRequest()
+		floor := w.machines[0].process.Load().version // It follows the floor, and has just booked.
 		w.beginChange()()
 		w.serve()
 		for _, x := range w.model.ended() {
 			// A slow request from the last episode may belong to a version that a generation has retired.
-			retired := x.request < firstRequest && errors.Is(x.err, kv.ErrFenced)
+			retired := x.request < firstRequest && x.kind == booking && x.version < floor && errors.Is(x.err, kv.ErrFenced)
 			if x.err != nil && x.began.After(since) && x.kind != answer && !retired {
 				w.Fatalf("failed write: %v gave %v, with no fault", x, x.err)
 			}

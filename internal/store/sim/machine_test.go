@@ -141,7 +141,7 @@ func (m *machine) book(ctx context.Context, room string, keyed bool, work func()
 	update := func() error {
 		work()
 		defer work()
-		return m.model.record(write{kind: booking, request: request, name: room, machine: m.name}, func() error {
+		return m.model.record(write{kind: booking, request: request, version: p.version, name: room, machine: m.name}, func() error {
 			_, err := bookings.Update(ctx, room, func(requests *[]int, _ bool) error {
 				*requests = append(*requests, request)
 				return nil

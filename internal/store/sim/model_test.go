@@ -25,6 +25,7 @@ const (
 type write struct {
 	kind          kind
 	request       int
+	version       uint64 // of a booking
 	name, machine string
 	began, ended  time.Time
 	err           error

@@ -17,13 +17,3 @@ func Expect(t testing.TB, name string, wrong error) {
 	}
 	t.Logf("expected failure, %s: %v", name, wrong)
 }
-
-// ExpectRace is Expect for a bug that shows only in some runs. It never fails the test.
-func ExpectRace(t testing.TB, name string, wrong error) {
-	t.Helper()
-	if wrong == nil {
-		t.Logf("the known bug %s did not show in this run", name)
-		return
-	}
-	Expect(t, name, wrong)
-}

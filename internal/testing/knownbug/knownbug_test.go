@@ -12,21 +12,11 @@ type recorder struct {
 
 func (r *recorder) Errorf(string, ...any) { r.failed = true }
 
-func TestOnlyASteadyBugThatDoesNotShowFailsTheTest(t *testing.T) {
-	shown := errors.New("a wrong answer")
-	for name, c := range map[string]struct {
-		mark  func(testing.TB, string, error)
-		wrong error
-		fails bool
-	}{
-		"shown":          {Expect, shown, false},
-		"fixed":          {Expect, nil, true},
-		"race shown":     {ExpectRace, shown, false},
-		"race not shown": {ExpectRace, nil, false},
-	} {
+func TestOnlyABugThatDoesNotShowFailsTheTest(t *testing.T) {
+	for _, wrong := range []error{errors.New("a wrong answer"), nil} {
 		r := &recorder{TB: t}
-		if c.mark(r, "example", c.wrong); r.failed != c.fails {
-			t.Errorf("%s: failed is %v", name, r.failed)
+		if Expect(r, "example", wrong); r.failed != (wrong == nil) {
+			t.Errorf("given %v, failed is %v", wrong, r.failed)
 		}
 	}
 }

@@ -42,23 +42,30 @@ func running(sets []layout.Set) (machines []*Machine) {
 	return machines
 }
 
-// Whatever the two placements, and however slowly machines obey, a move keeps every
-// rule at every step, and comes to an end.
-func TestEveryStepIsSafeAndTheMoveEnds(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+// drawMove returns two placements of random modules. It draws others until both could be packed.
+func drawMove(random *rand.Rand) (rules *layout.Rules, from, to []layout.Set) {
+	for from == nil || to == nil {
 		n := 2 + random.IntN(6)
-		rules := &layout.Rules{}
+		rules = &layout.Rules{}
 		for left := int64(n) * (30 + random.Int64N(60)); left > 0; {
 			size := min(left, 1+random.Int64N(45))
 			rules.Modules = append(rules.Modules, layout.Module{Memory: size, Limit: 1 + random.IntN(3*n)})
 			left -= size
 		}
 		rules.Classes = []layout.Class{{Machines: n, Memory: capacity, Allowed: rules.Everything()}}
-		from, to := scatter(rules, n, random), scatter(rules, n, random)
-		if from == nil || to == nil {
-			t.Skip("the modules were not packed")
-		}
+		from, to = scatter(rules, n, random), scatter(rules, n, random)
+	}
+	return rules, from, to
+}
+
+// Whatever the two placements, and however slowly machines obey, a move keeps every
+// rule at every step, and comes to an end. Some arrive, and the others say that they are stuck.
+func TestEveryStepIsSafeAndTheMoveEnds(t *testing.T) {
+	var moves, stuck int
+	rapid.Check(t, func(t *rapid.T) {
+		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		rules, from, to := drawMove(random)
+		moves++
 		machines := running(from)
 		for i, m := range machines {
 			m.Aim(to[i])
@@ -75,6 +82,7 @@ func TestEveryStepIsSafeAndTheMoveEnds(t *testing.T) {
 				}
 			}
 			if Advance(rules, machines, pace, now).Stuck {
+				stuck++
 				return
 			}
 			checkSafe(t, rules, machines)
@@ -90,6 +98,9 @@ func TestEveryStepIsSafeAndTheMoveEnds(t *testing.T) {
 			}
 		}
 	})
+	if t.Logf("%d of %d moves were stuck", stuck, moves); stuck == moves {
+		t.Error("no move arrived")
+	}
 }
 
 func checkSafe(t *rapid.T, rules *layout.Rules, machines []*Machine) {
