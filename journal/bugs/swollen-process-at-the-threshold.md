@@ -1,9 +1,10 @@
 # A process that swelled by 400 MiB was not replaced
 
-This is open. `TestSickProcessesAreReplaced` failed in a whole run of `.ci/faults`: it gave up waiting for the swollen process to be replaced. No promise was broken, and the members' logs were not kept.
-In one more run, made to get those logs, the process was replaced after 22 s.
-
-The first guess was that handing memory to a version in steps had hidden the growth. Nothing that we read in that change supports it.
-
-The likely cause, from reading only, is that the test sits on the threshold. Its machines give modules 256 MiB, a process is replaced 144 MiB above that, and the module swells by exactly 400.
-Calls in flight are each allowed 4 MiB that does not count, so the verdict depends on the load at the last collection. The test is unchanged until a failing run's figures confirm this.
+- **Found by:** `TestSickProcessesAreReplaced`, which gave up waiting in one run of two. That run's logs were not kept.
+- **Cause:** A process never reports a rise of under 8 MiB, and its node compared the report with the limit as if it were exact. The test's limit is 400 MiB,
+  and its process ended at 402 in both of two later runs, which passed. If its last report on the way is from 394 to 400, it stays for good.
+- **Wrong guesses:** That handing memory to a version in steps had hidden the growth, and then that the allowance for calls in flight had.
+- **Fix:** The node adds what a report may lack. The test is unchanged.
+- **Cost:** A process may be replaced up to 8 MiB early.
+- **An option that lost:** Reporting any lasting rise. The managers take a higher report for memory that is still growing, so noise would have ended the pauses between restarts.
+- **Test:** `TestAProcessThatMayBeOverItsMemoryIsReplaced`.

@@ -25,7 +25,7 @@ const (
 	// requests hold less, and making room for what they hold would split modules that call each other.
 	leastBytes = 32 << 20
 	// The report changes when the growth has changed by stepBytes and by one part in stepParts.
-	stepBytes, stepParts = 8 << 20, 20
+	stepBytes, stepParts = control.GrowthStep, 20
 	// A rise of only stepBytes is reported too, once it has lasted for creepChecks and creepCollections.
 	creepChecks, creepCollections = 10, 2
 	// Growth counts once lastingChecks in a row have seen it.

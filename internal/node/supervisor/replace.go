@@ -113,7 +113,7 @@ func (s *Supervisor) overMemory(sl *slot) *control.Sickness {
 		}
 		held += status.Held()
 	}
-	if held <= s.replaceAbove() {
+	if held+control.GrowthStep <= s.replaceAbove() {
 		return nil
 	}
 	culprit := control.ModuleStatus{Module: control.NoModule, Grown: own.Grown / 2}
