@@ -11,6 +11,22 @@ import (
 	"sync"
 )
 
+// plainBody is the body of any answer that cannot be resumed.
+type plainBody struct {
+	io.ReadCloser
+	exchange *exchange
+}
+
+// Read keeps the context's cause, which may be the outcome of another request, from saying that this one did nothing.
+func (b plainBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if errors.Is(err, ErrRefused) || errors.Is(err, ErrAborted) {
+		b.exchange.doubt = true
+		err = b.exchange.failure(err)
+	}
+	return n, err
+}
+
 // resumingBody is the body of an answer that the ledger keeps. If it breaks off,
 // it goes on with the same bytes from a replay.
 type resumingBody struct {

@@ -36,6 +36,23 @@ func TestAnotherRequestsOutcomeIsNotThisOnes(t *testing.T) {
 	}
 }
 
+func TestABodyThatIsCancelledReportsNoOtherRequestsOutcome(t *testing.T) {
+	url, _ := serving(t, func(w http.ResponseWriter, r *http.Request) {
+		answering(http.StatusOK, "confirmed, ", outcome, "done")(w, r)
+		<-r.Context().Done()
+	})
+	for _, method := range []string{http.MethodGet, http.MethodPost} {
+		ctx, cancel := context.WithCancelCause(t.Context())
+		response, err := new(client.Transport).RoundTrip(must.Get(http.NewRequestWithContext(ctx, method, url, nil)))
+		must.Pass(t, err)
+		cancel(client.ErrAborted)
+		if _, err := io.ReadAll(response.Body); errors.Is(err, client.ErrAborted) || !errors.Is(err, client.ErrUnknown) {
+			t.Errorf("the body of a %s gave %v", method, err)
+		}
+		response.Body.Close()
+	}
+}
+
 func TestAHandshakeThatTimesOutIsTriedAgain(t *testing.T) {
 	server := httptest.NewTLSServer(answering(http.StatusOK, "", outcome, "done"))
 	defer server.Close()

@@ -132,8 +132,12 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if x.unsent != nil {
 		x.unsent.Close()
 	}
-	if err == nil && x.key != "" && outcomeOf(response) == "done" && response.StatusCode != http.StatusSwitchingProtocols {
+	switch {
+	case err != nil, response.StatusCode == http.StatusSwitchingProtocols:
+	case x.key != "" && outcomeOf(response) == "done":
 		response.Body = &resumingBody{exchange: x, first: response, body: response.Body, sum: sha256.New()}
+	case response.Body != nil && response.Body != http.NoBody:
+		response.Body = plainBody{response.Body, x}
 	}
 	return response, err
 }

@@ -4,8 +4,9 @@
 
 **Cause.** The transport read the outcome from its cause's chain. That cause may be the context's, which an errgroup sets to another request's error.
 
-**Fix.** The outcome comes from what this request's attempts were told. The cause still matches whatever else it did, but no outcome. The store in a program's own process had the same mistake, and now reports `ctx.Err()`.
+**Fix.** The outcome comes from what this request's attempts were told. The cause still matches whatever else it did, but no outcome. That holds for the errors of a response's body too.
+The store in a program's own process had the same mistake, and now reports `ctx.Err()`.
 
 **Cost.** None.
 
-**Test.** `TestAnotherRequestsOutcomeIsNotThisOnes`, `TestACommitWhoseContextHasEndedFreesItsLocks`.
+**Test.** `TestAnotherRequestsOutcomeIsNotThisOnes`, `TestABodyThatIsCancelledReportsNoOtherRequestsOutcome`, `TestACommitWhoseContextHasEndedFreesItsLocks`.
