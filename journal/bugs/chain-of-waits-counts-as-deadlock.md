@@ -4,7 +4,18 @@
 
 **Cause.** No server sees the whole graph of waits. So a transaction is aborted if it waits, and an older one has waited for it. Every cycle has such a member, and so do some chains.
 
-**Open.** An exact rule needs each waiter to publish what it waits for, and servers to follow that between shards. That adds work for every waiter at a key that is already overloaded. It was designed and not built.
-The manual and the error now give the real rule.
+**Open.** An exact rule was built, and taken back. Each waiter had its key noted in its pending row, and its server followed those notes and aborted only the youngest on a cycle.
+It passed the tests. But under contention fewer transactions committed, and some now failed at the limit of 3 s for a lock, which none had before. Presumably the old rule's aborts also break up long queues.
+
+These are commits in 8 s on two shards, with records locked in random order. The host was busy, so they are rough.
+
+| Clients, records, locks each | Old rule | Exact rule, two runs | Its failures at 3 s |
+| --- | --- | --- | --- |
+| 16, 8, 2 | 639 | 44, 390 | 10, 0 |
+| 64, 8, 2 | 475 | 99, 303 | 97, 0 |
+| 64, 30, 3 | 412 | 133, 157 | 31, 22 |
+| 200, 100, 2 | 5,252 | 1,125, 1,273 | 46, 14 |
+
+The manual and the error give the real rule.
 
 **Test.** `TestAChainOfWaitsIsNoDeadlock`, which is expected to fail.
