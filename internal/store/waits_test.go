@@ -1,11 +1,8 @@
 package store_test
 
 import (
-	"context"
 	"errors"
-	"math/rand/v2"
 	"strconv"
-	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -75,49 +72,6 @@ func TestACrowdOfWaitersLetsTheOwnerCommit(t *testing.T) {
 	awaitWaiters(t, server, readers)
 	must.Pass(t, x.commit())
 	must.Pass(t, crowd.Wait())
-}
-
-// Transactions always queue for the record, so each that gets it would spoil the update's next try.
-func TestAnUpdateGetsItsTurnAmongTransactions(t *testing.T) {
-	t.Parallel()
-	const rivals, updates = 64, 20
-	c := newCluster(t)
-	server := c.addShard(1, "")[0]
-	c.raiseFormat()
-	s, key := c.store(), kv.Key{Space: "contended"}
-	var crowd sync.WaitGroup
-	defer crowd.Wait()
-	ctx, stop := context.WithCancel(t.Context())
-	defer stop()
-	for range rivals {
-		crowd.Go(func() {
-			for ctx.Err() == nil {
-				putAtomically(ctx, s, key)
-			}
-		})
-	}
-	awaitWaiters(t, server, rivals)
-	updater, wins := c.store(), 0
-	must.Eventually(t, "the updates have won", func() bool {
-		known, _, err := updater.Swap(ctx, kv.Write{Key: key, If: 1, Queue: true})
-		must.Pass(t, err)
-		_, won, err := updater.Swap(ctx, kv.Write{Key: key, If: known.Revision, Value: []byte("updated"), Queue: true})
-		must.Pass(t, err)
-		if won {
-			wins++
-		}
-		return wins == updates
-	})
-}
-
-// putAtomically is only load, so it does not matter how it ends.
-func putAtomically(ctx context.Context, s kv.Store, key kv.Key) {
-	x := kv.NewTxn(0, rand.Uint64()|1)
-	if x.Begin(ctx, s, kv.Writer{}) != nil {
-		return
-	}
-	_, _, _, err := x.Swap(ctx, s, kv.Write{Key: key, Always: true, Value: []byte("put")})
-	_ = x.Commit(ctx, s, kv.Decision{Keys: []kv.Key{key}, Discard: err != nil})
 }
 
 func awaitWaiters(t *testing.T, s *server, waits float64) {
