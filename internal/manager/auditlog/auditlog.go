@@ -4,6 +4,7 @@ package auditlog
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/records"
@@ -27,7 +28,7 @@ func Begin(state replica.Getter, entry admin.AuditEntry) (uint64, []records.Writ
 	}
 	latest, err := latestKey.Get(state)
 	entry.Number = latest + 1
-	writes := []records.Write{latestKey.Set(entry.Number), entryKeys.Key(entry.Number).Set(entry)}
+	writes := []records.Write{latestKey.Set(entry.Number), write(entry)}
 	if entry.Number > Kept {
 		writes = append(writes, entryKeys.Key(entry.Number-Kept).Delete())
 	}
@@ -46,7 +47,14 @@ func End(state replica.Getter, author pki.Identity, number uint64, result admin.
 		return records.Write{}, errors.New("a command ends once, as done or failed")
 	}
 	entry.Result = result
-	return entryKeys.Key(number).Set(entry), nil
+	return write(entry), nil
+}
+
+// write stores an entry. A command runs only once it is logged, and `replace` is how managers leave full disks.
+func write(entry admin.AuditEntry) records.Write {
+	w := entryKeys.Key(entry.Number).Set(entry)
+	w.Reclaims = entry.Role == pki.Admin && strings.HasPrefix(entry.Command, "replace ")
+	return w
 }
 
 // Page answers admin.OpAudit.

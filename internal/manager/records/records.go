@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -54,7 +55,9 @@ type Family[T any] string
 type Write struct {
 	Key   string
 	Value []byte
-	err   error
+	// Reclaims means that the write is a step toward more room, so nearly full disks take its command.
+	Reclaims bool `cbor:"-"`
+	err      error
 }
 
 // Set returns the write that stores value. The write fails if some manager could not
@@ -64,7 +67,7 @@ func (k Key[T]) Set(value T) Write {
 	if err == nil {
 		err = loggable.Wellformed(encoded[1:])
 	}
-	return Write{string(k), encoded, err}
+	return Write{Key: string(k), Value: encoded, err: err}
 }
 
 // Delete returns the write that removes the key.
@@ -128,7 +131,8 @@ func Commit(ctx context.Context, group *replica.Group, term uint64, format Forma
 	if err != nil {
 		return err
 	}
-	result, err := group.Propose(ctx, replica.Proposal{Command: command, Term: term})
+	reclaims := slices.ContainsFunc(writes, func(w Write) bool { return w.Reclaims })
+	result, err := group.Propose(ctx, replica.Proposal{Command: command, Term: term, Reclaims: reclaims})
 	if err != nil && !errors.Is(err, outcome.ErrRefused) {
 		return outcome.Unknown("logging a decision: %w", err)
 	}
