@@ -22,7 +22,7 @@ func (m *manager) serveLatestRevocations(server *rpc.Server) {
 
 // learnRevocations fails unless this manager now knows of every revocation that has been confirmed.
 func (m *manager) learnRevocations(ctx context.Context) error {
-	if leader := m.followed(); leader != "" {
+	if leader := m.knownLeader(); leader != "" && leader != m.Address {
 		latest, err := opLatestRevocations.CallOnce(ctx, m.Dialer, leader, rpc.Target{Role: pki.Manager, Service: latestService}, struct{}{})
 		m.Credential.Revoke(latest)
 		return err
