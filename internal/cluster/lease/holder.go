@@ -72,8 +72,8 @@ func (h *Holder) Take(now clock.Time, g Grant) {
 	}
 	h.answered, h.length, h.pace = max(h.answered, sent), g.Length, g.Pace
 
+	h.rights.noteEnded(g)
 	r := &h.rights
-	r.noteEnded(g)
 	r.Standby, r.Log = max(r.Standby, g.Standby), g.Log
 	if g.Floor > r.Floor {
 		r.Floor, r.OldFloor, r.OldUntil = g.Floor, r.Floor, r.Until
