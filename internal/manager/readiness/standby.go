@@ -40,7 +40,10 @@ func OfBlue(release *control.Release, placement *Placement, snapshot fleet.Snaps
 	case !areFew(behind, len(machines)):
 		facts.Waiting = notReady(behind, len(machines), example)
 	case facts.Reopens:
-		facts.Waiting = waking(&release.Program, machines, wake)
+		if facts.Waiting = waking(&release.Program, machines, wake); facts.Waiting == "" {
+			// The last few list their closed modules as running, which says nothing of whether those will open.
+			machines = slices.DeleteFunc(machines, func(m machine) bool { return m.asleep(wake) })
+		}
 	}
 	var total bool
 	facts.Warning, total = outage(&release.Program, machines)
@@ -54,8 +57,7 @@ func OfBlue(release *control.Release, placement *Placement, snapshot fleet.Snaps
 func waking(program *control.Program, machines []machine, wake control.Version) string {
 	open, behind := make([]bool, len(program.Modules)), 0
 	for _, m := range machines {
-		asleep := func(slot control.Slot) bool { return wake == 0 || m.process(slot.Name).Awake != wake }
-		if slices.ContainsFunc(m.slots, asleep) {
+		if m.asleep(wake) {
 			behind++
 			continue
 		}
@@ -69,6 +71,11 @@ func waking(program *control.Program, machines []machine, wake control.Version) 
 		return ""
 	}
 	return fmt.Sprintf("%d of %d machines are opening the modules that cannot resume", behind, len(machines))
+}
+
+// asleep reports whether some process of the machine has yet to wake for a rollback.
+func (m machine) asleep(wake control.Version) bool {
+	return slices.ContainsFunc(m.slots, func(slot control.Slot) bool { return wake == 0 || m.process(slot.Name).Awake != wake })
 }
 
 // outage names the modules that are down wherever they are placed. It is total if no route is left.
