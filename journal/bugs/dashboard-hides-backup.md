@@ -6,8 +6,10 @@
 
 **Cause.** The page had only a banner for the problem, and a failed pruning stayed a problem until its next try.
 
-**Fix.** The header shows the backup's age, a problem is also a condition and has an alert, and bases and pruning are tried again as soon as the log goes on.
+**Fix.** The page shows the backup's age below the shards, a problem is also a condition and has an alert, and bases and pruning are tried again as soon as the log goes on.
 
 **Cost.** None.
 
-**Test.** `TestTheHeaderTellsAGoodBackupFromABadOneAndFromNone`, `TestAMendedTargetIsSoonNoProblem`.
+**What failed.** The age was first in the header, which then took two rows, so a large cluster's page no longer fitted two screens.
+
+**Test.** `TestThePageTellsAGoodBackupFromABadOneAndFromNone`, `TestAMendedTargetIsSoonNoProblem`.

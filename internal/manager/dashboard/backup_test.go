@@ -1,13 +1,12 @@
 package dashboard
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/placewell/placewell/internal/manager/admin"
 )
 
-func TestTheHeaderTellsAGoodBackupFromABadOneAndFromNone(t *testing.T) {
+func TestThePageTellsAGoodBackupFromABadOneAndFromNone(t *testing.T) {
 	for want, backup := range map[[2]string]*admin.BackupHealth{
 		{"none", "quiet"}:     nil,
 		{"1 s old", "good"}:   {AgeSeconds: 1},
@@ -16,8 +15,8 @@ func TestTheHeaderTellsAGoodBackupFromABadOneAndFromNone(t *testing.T) {
 	} {
 		var p page
 		p.Store.Backup = backup
-		if !slices.Contains(p.figures(), figure{Label: "Continuous backup", Value: want[0], Tone: want[1]}) {
-			t.Errorf("the header has %v, and lacks %v", p.figures(), want)
+		if got := p.BackupAge(); [2]string{got.Value, got.Tone} != want {
+			t.Errorf("the page has %v, want %v", got, want)
 		}
 	}
 }

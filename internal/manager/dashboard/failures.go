@@ -69,6 +69,9 @@ func (f failures) figure(gap string) figure {
 		shown.Value, shown.Tone = percent(f.Share()), "bad"
 	case f.Charted > 0:
 		shown.Value, shown.Tone, shown.Note = tally(f.Charted), "warn", fmt.Sprintf("until %s ago", roughly(f.Ago))
+		if gap != "" {
+			shown.Note = "and unknown " + gap
+		}
 	case gap != "":
 		shown.Value, shown.Tone, shown.Note = "unknown", "quiet", gap
 	case f.Requests == 0:

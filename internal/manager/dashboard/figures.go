@@ -13,7 +13,7 @@ import (
 type figure struct{ Label, Value, Tone, Note string }
 
 func (p page) figures() []figure {
-	var rate float64
+	rate := p.TurnedAway.Recent.PerSecond
 	for _, r := range p.Routes {
 		rate += r.Recent.PerSecond
 	}
@@ -29,7 +29,7 @@ func (p page) figures() []figure {
 	}
 	figures := []figure{
 		p.serving(), requests, p.Traffic.Failures.figure(p.gap()), p.programs(), standing,
-		share("Machines up", len(up), len(p.Machines)), healthy("Managers", p.Managers), healthy("Store servers", p.Shards...), p.backup(),
+		share("Machines up", len(up), len(p.Machines)), healthy("Managers", p.Managers), healthy("Store servers", p.Shards...),
 	}
 	if p.ZoneLoss != nil {
 		figures = append(figures, p.zoneLoss())
@@ -37,7 +37,8 @@ func (p page) figures() []figure {
 	return figures
 }
 
-func (p page) backup() figure {
+// BackupAge stands beside the shards, since the header has no room for it.
+func (p page) BackupAge() figure {
 	f, backup := figure{Label: "Continuous backup", Value: "none", Tone: "quiet"}, p.Store.Backup
 	if backup == nil {
 		return f

@@ -91,7 +91,7 @@ func newRolloutEntry(r admin.Rollout, v View) rolloutEntry {
 	if r.Undone != 0 {
 		entry.State = rolledBack
 	}
-	if r.Regression != "" {
+	if r.Regression != "" && r.Verdict != "bad" {
 		entry.Verdict, entry.Evidence = regressed, r.Regression
 	}
 	end := orNow(r.Ended, v.Now)
