@@ -72,7 +72,7 @@ func isClosedTo(r *rig, e *release) {
 	r.count(1, 5)
 	r.install(e.binaries(r.t), "placewell")
 	if e != previous { // Its command is refused before it reads the file.
-		r.says(r.try("restore", "store", r.file("store")), "release "+e.name)
+		r.says(r.try("restore", "store", r.file("store")), "release "+max(e.name, retired.name))
 	}
 }
 
