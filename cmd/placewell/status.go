@@ -54,6 +54,9 @@ func showSummary(out io.Writer, s clusterStatus) {
 	} else if s.Store.Reading {
 		fmt.Fprintln(out, "store     its records are being read, to learn which schemas they have")
 	}
+	if s.TurnedAway > 0 {
+		fmt.Fprintln(out, "refused  ", s.TurnedAway, "requests lately, before they had a route")
+	}
 	if backup := s.Store.Backup; backup != nil {
 		fmt.Fprintln(out, "backup   ", printable(backup.String()))
 		if backup.Problem != "" {

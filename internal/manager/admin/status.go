@@ -44,6 +44,8 @@ type Status struct {
 	// Rollouts holds the latest, oldest first.
 	Rollouts []Rollout `json:"rollouts"`
 	Routes   []Route   `json:"routes"`
+	// TurnedAway counts the requests that were lately refused before they had a route.
+	TurnedAway uint64 `json:"turned_away,omitempty"`
 	// Tasks has the kinds that the serving version declares, and any others of which some are stored.
 	Tasks []queue.Backlog `json:"tasks,omitempty"`
 	// LeaderSince is when this leader began to count. It knows nothing of the requests before.
