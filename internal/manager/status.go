@@ -49,6 +49,7 @@ func (r *leaderState) status(context.Context, struct{}) (admin.Status, error) {
 		status.Pending, status.Problem = summary.Pending, summary.Problem
 		status.ZoneLoss = withGroups(summary.ZoneLoss, r.healer.round.Load().view)
 		status.Routes = r.traffic.Routes(time.Now(), &p.release.Program)
+		status.TurnedAway = r.traffic.TurnedAway(time.Now()).Recent.Failed
 		status.Shapes = describeShapes(summary.Shapes, snapshot)
 	}
 	if err := r.checkLibrary(state.Serving.Build.Origin); err != nil && !state.Restored {

@@ -81,9 +81,11 @@ func Any(ctx context.Context, store kv.Store, kind string) (bool, error) {
 // Survey counts the tasks of a kind.
 func Survey(ctx context.Context, store kv.Store, kind string, today time.Time) (Backlog, error) {
 	b, now := Backlog{Kind: kind}, kv.InstantOf(today)
+	// A process takes a lost attempt back within seconds. One that is left for a minute waits for a process, as due tasks do.
+	abandoned := kv.InstantOf(today.Add(-time.Minute))
 	count := func(n *Count, state State, r kv.QueueRange) error {
 		return each(ctx, store, kind, state, r, func(t Task) bool {
-			if state == Waiting {
+			if n == &b.Due {
 				b.LateSeconds = max(b.LateSeconds, today.Sub(t.Time.Time()).Seconds())
 			}
 			*n++
@@ -93,7 +95,8 @@ func Survey(ctx context.Context, store kv.Store, kind string, today time.Time) (
 	err := cmp.Or(
 		count(&b.Due, Waiting, until(Waiting, now)),
 		count(&b.Waiting, Waiting, kv.QueueRange{From: at(Waiting, now+1), To: at(Waiting, never)}),
-		count(&b.Running, Running, until(Running, never)),
+		count(&b.Due, Running, until(Running, abandoned)),
+		count(&b.Running, Running, kv.QueueRange{From: at(Running, abandoned+1), To: at(Running, never)}),
 		count(&b.Failed, Failed, until(Failed, never)),
 		count(&b.Held, Held, until(Held, never)),
 	)
