@@ -212,6 +212,9 @@ func TestAnEmptyReplicaNamesTheStrangerThatSeatedIt(t *testing.T) {
 func TestAReplacedReplicaDoesNotBlockARestore(t *testing.T) {
 	t.Parallel()
 	c := newGroup(t, 3, nil)
+	// A disk that shows no commit is like a founder's, which empty members rightly elect.
+	c.write(0, 10)
+	c.expect(10)
 	old, _ := c.replaceWhileDead()
 	var backup bytes.Buffer
 	must.Pass(t, c.operator().Backup(c.ctx, &backup))

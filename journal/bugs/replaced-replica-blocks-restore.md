@@ -11,3 +11,5 @@
   `TestAnEmptyReplicaNamesTheStrangerThatSeatedIt`.
 - **Notes:** The first fix only named the sender. Ignoring it would stop an empty member with an outdated list from finding the only survivor of its
   group, and the members cannot tell the two apart. An operator's restore is the order that they lacked.
+- **What failed:** The test failed 7 times in 20 under load. It crashed the replica so soon after the founding that its disk showed no commit. The
+  empty members then elected it, as they must a founder, and the group existed again. The test now writes first, as its neighbours do.
