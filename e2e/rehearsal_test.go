@@ -100,3 +100,20 @@ func TestManagersRestoredElsewhereTakeOverForGood(t *testing.T) {
 }
 
 func savedManagers(m *local.Member) []string { return enrol.Member{Dir: m.Dir}.Managers() }
+
+func TestAServerMayKnowItsManagersByAnotherName(t *testing.T) {
+	t.Parallel()
+	c := startEmpty(t, local.Options{})
+	file, alias := filepath.Join(t.TempDir(), "store.json"), strings.Replace(c.Managers[0].Address, ":", ":0", 1)
+	c.ok("credential", "store", file, "--credential", filepath.Join(c.Dir, "manager.json"), "--managers", alias)
+	c.awaitState(admin.ServerSpare, c.add(c.NewMember("store", "aliased"), "--credential", file))
+}
+
+func TestABackupFromBeforeARestoreDoesNotTakeTheRunningClustersPlace(t *testing.T) {
+	t.Parallel()
+	c := startEmpty(t, local.Options{})
+	c.ok("backup", "managers", "managers.zip")
+	c.wipe(c.Managers...)
+	c.ok("restore", "managers", "managers.zip")
+	contains(t, c.beside(c.NewMember("manager", "rehearsal")).fails("restore", "managers", "managers.zip"), "still runs")
+}

@@ -18,11 +18,13 @@ import (
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
+const managersPrefix = ".placewell-managers-"
+
 // managersFiles returns where the command may keep the managers' present addresses: beside the credential or, if that
 // is read-only, in the user's cache. The name depends on the credential's list, so an operator who corrects that is obeyed.
 func managersFiles(c *admin.Client, credential string) []string {
 	sum := sha256.Sum256(fmt.Appendln(nil, c.Dialer.Credential.Cluster(), c.Managers))
-	name := fmt.Sprintf(".placewell-managers-%x.json", sum[:8])
+	name := fmt.Sprintf(managersPrefix+"%x.json", sum[:8])
 	paths := []string{filepath.Join(filepath.Dir(credential), name)}
 	if cache, err := os.UserCacheDir(); err == nil {
 		paths = append(paths, filepath.Join(cache, "placewell", name))

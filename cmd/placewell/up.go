@@ -121,7 +121,10 @@ func checkFree(address string) error {
 // leaveCredential links the cluster's credential to where other commands look.
 func leaveCredential(path string) (forget func(), err error) {
 	forget = func() {
-		os.Remove(localCredential)
+		saved, _ := filepath.Glob(filepath.Join(filepath.Dir(localCredential), managersPrefix+"*")) // The pattern is valid.
+		for _, path := range append(saved, localCredential) {
+			os.Remove(path)
+		}
 		os.Remove(filepath.Dir(localCredential))
 	}
 	forget() // a link to a cluster that was killed leads nowhere

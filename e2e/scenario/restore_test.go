@@ -91,7 +91,7 @@ func (r *rig) count(n, want int) {
 	}
 }
 
-func (r *rig) backUp(what, name string)        { r.ok("backup", what, r.file(name)) }
+func (r *rig) backUp(what, name string) { r.ok("backup", what, r.file(name)) }
 func (r *rig) restore(what, name string) error {
 	if what == "store" {
 		return r.try("restore", what, r.file(name), "--accept-data-loss")

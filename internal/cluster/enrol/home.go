@@ -46,6 +46,8 @@ type Home struct {
 	Listed func() []string
 	// Known returns every manager that the member has heard of. Only Admit and Hear need it.
 	Known func() []string
+	// Ask, if set, has a server that has no cluster yet ask the managers that it knows for theirs.
+	Ask func()
 	// Path names the file that keeps the Tie, and Save, if set, writes that.
 	Path string
 	Save func(Tie) error
@@ -103,6 +105,10 @@ func (h *Home) Cluster() pki.Cluster { return h.Tie().Cluster }
 
 // Admit implements pki.Membership. Only a manager can lead the server into another cluster.
 func (h *Home) Admit(caller pki.Role, theirs pki.Cluster) error {
+	// The credential file may list the caller under another name.
+	if caller == pki.Manager && h.Ask != nil && h.Tie().ID == 0 && !h.knows(theirs) {
+		h.Ask()
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	switch {
@@ -130,7 +136,7 @@ func (h *Home) Hear(theirs pki.Cluster) error {
 
 func (h *Home) hear(theirs pki.Cluster) error {
 	// Managers go on polling an address whose server has since been started, empty, for another cluster.
-	if h.tie.ID == 0 && theirs.ID != 0 && shared(h.Known(), slices.Concat(theirs.Managers, theirs.Spares)) == 0 {
+	if h.tie.ID == 0 && theirs.ID != 0 && !h.knows(theirs) {
 		return fmt.Errorf("the server's credential file lists none of the managers %s, so it takes them for %w", strings.Join(theirs.Managers, ","), ErrOtherCluster)
 	}
 	if err := h.check(theirs); err != nil {
@@ -143,6 +149,10 @@ func (h *Home) hear(theirs pki.Cluster) error {
 	h.heard, h.challengers = time.Now(), nil
 	h.join(theirs)
 	return nil
+}
+
+func (h *Home) knows(theirs pki.Cluster) bool {
+	return shared(h.Known(), slices.Concat(theirs.Managers, theirs.Spares)) > 0
 }
 
 // Meet is called when a manager that was asked names its cluster. It refuses any that must not
@@ -173,7 +183,8 @@ func (h *Home) check(theirs pki.Cluster) error {
 	}
 	holdsMostOf := func(addresses []string) bool { return 2*shared(addresses, theirs.Managers) > len(addresses) }
 	listed := h.Listed()
-	corrected := !slices.Equal(listed, own.Listed) && holdsMostOf(listed)
+	added := shared(theirs.Managers, listed) - shared(theirs.Managers, own.Listed)
+	corrected := !slices.Equal(listed, own.Listed) && holdsMostOf(listed) || 2*added > len(theirs.Managers)
 	successor := theirs.Lineage != 0 && theirs.Lineage == own.Lineage && !slices.Contains(own.Rivals, theirs.ID) && time.Since(h.heard) > silentAfter
 	if holdsMostOf(own.Managers) || corrected || successor {
 		return nil

@@ -1,9 +1,12 @@
 package enrol
 
 import (
+	"context"
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -11,6 +14,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/transport/pki"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 var (
@@ -46,6 +50,7 @@ func TestAMemberFollowsOnlyManagersThatTookItsOwnsPlace(t *testing.T) {
 		"a rehearsal at one of its addresses":    {pki.Cluster{ID: 2, Lineage: 8, Managers: []string{"a:1"}}, production.Managers, false},
 		"a cluster at most of its addresses":     {pki.Cluster{ID: 2, Lineage: 8, Managers: []string{"a:1", "b:1", "z:1"}}, production.Managers, true},
 		"a cluster that its file lists now":      {rehearsal, elsewhere, true},
+		"a cluster that was added to its file":   {rehearsal, slices.Concat(production.Managers, elsewhere), true},
 		"a cluster restored with the same store": {successor, production.Managers, true},
 	} {
 		dir := t.TempDir()
@@ -108,4 +113,24 @@ func TestADamagedTieIsNamed(t *testing.T) {
 	if err := (Member{Dir: dir}).OpenHome(new(pki.Credential)); err == nil || !strings.Contains(err.Error(), path) {
 		t.Errorf("got %v", err)
 	}
+}
+
+// A node needs certificates before it can meet the managers that have taken its own's place.
+func TestManagersSignForAMemberOfTheirFormerCluster(t *testing.T) {
+	t.Parallel()
+	authority := must.Get(pki.NewAuthority())
+	manager, node := must.Get(authority.Issue(pki.Manager, "manager")), must.Get(authority.Issue(pki.Node, "node"))
+	restored := openHome(t, t.TempDir(), elsewhere)
+	must.Pass(t, restored.Meet(successor, true))
+	manager.SetMembership(restored)
+	node.SetMembership(pki.Visitor(production.ID))
+	server, listener := &rpc.Server{Credential: manager}, must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	mux := rpc.NewMux()
+	sign.Handle(mux, func(_ context.Context, r request) ([]byte, error) {
+		return authority.Sign(r.Role, r.Name, 0, r.PublicKey)
+	})
+	server.Handle(service, []pki.Role{pki.Node}, mux.Accept)
+	go server.Serve(listener) //nolint:errcheck // It ends with Close.
+	defer server.Close()
+	must.Have(Member{Name: "node", File: File{Managers: []string{listener.Addr().String()}}}.ask(t.Context(), node, pki.Process))(t)
 }

@@ -184,11 +184,12 @@ func (m Member) ask(ctx context.Context, sponsor *pki.Credential, role pki.Role)
 	})
 }
 
-// callOnce makes one call to a manager, on a connection of its own.
+// callOnce makes one call to a manager, on a connection of its own. Only revocations must come from the member's own
+// cluster. It needs a certificate before it can learn that other managers have taken the place of its own.
 func callOnce[Req, Resp any](ctx context.Context, dialer *rpc.Dialer, address, service string, op rpc.Op[Req, Resp], r Req) (reply Resp, err error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	return op.CallOnce(ctx, dialer, address, rpc.Target{Role: pki.Manager, Service: service}, r)
+	return op.CallOnce(ctx, dialer, address, rpc.Target{Role: pki.Manager, Service: service, AnyCluster: service != RevocationService}, r)
 }
 
 // SelfSigned returns a manager's credential, and keeps it fresh until ctx ends.

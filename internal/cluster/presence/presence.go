@@ -98,7 +98,7 @@ type Agent struct {
 	status func() replica.Status
 	home   *enrol.Home
 	// refused is the last cluster whose answer to a hello was not obeyed.
-	refused uint64
+	refused atomic.Uint64
 	keeps   atomic.Bool
 	// patience replaces Every as the time that a hello may take. Only tests set it.
 	patience time.Duration
@@ -127,6 +127,9 @@ func (a *Agent) Start(ctx context.Context, server *rpc.Server, status func() rep
 	}
 	a.status = status
 	a.home = enrol.HomeOf(a.Dialer.Credential)
+	if a.home != nil {
+		a.home.Ask = func() { a.hello(ctx) }
+	}
 	mux := rpc.NewMux()
 	OpPoll.Handle(mux, func(_ context.Context, order Order) (Report, error) {
 		return a.report(), a.accept(order)
@@ -218,12 +221,14 @@ func (a *Agent) hello(ctx context.Context) Order {
 		if order.Leader == "" {
 			continue
 		}
+		if a.home != nil && a.home.Tie().ID == 0 {
+			_ = a.home.Meet(order.Cluster, true) // A server that has no cluster refuses none that it has asked.
+		}
 		err := a.accept(order)
 		if err == nil {
 			return order
 		}
-		if a.refused != order.Cluster.ID {
-			a.refused = order.Cluster.ID
+		if a.refused.Swap(order.Cluster.ID) != order.Cluster.ID {
 			slog.Warn("this server does not follow the managers that answered it", "cause", err)
 		}
 	}

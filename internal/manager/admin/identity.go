@@ -51,8 +51,9 @@ func (c *Client) checkStopped(ctx context.Context, state []byte) error {
 		}
 	}
 	for _, s := range c.group(pki.Manager, managers).Statuses(ctx) {
-		// One that was replaced, or has no state, keeps no cluster alive.
-		if s.Group == at.Roster.Group && (s.Leader != "" || s.Applied > 0 && slices.Contains(at.Roster.Addresses, s.Address)) {
+		// One that was replaced, or has no state, keeps no cluster alive. A member's address may have a group that was restored since.
+		sameGroup, member := s.Group == at.Roster.Group, slices.Contains(at.Roster.Addresses, s.Address)
+		if s.Leader != "" && (sameGroup || member) || s.Applied > 0 && sameGroup && member {
 			return fmt.Errorf("the manager %s of the backup's cluster still runs; to take that cluster's place and its store, first stop every "+
 				"old manager for good; to restore beside it, as in a rehearsal, add --forget-shards", s.Address)
 		}

@@ -106,6 +106,10 @@ func (r *Store) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return fmt.Errorf("%w\nno shard has been replaced; to have those that were stopped serve again, run `placewell shard resume --accept-data-loss`", err)
 	}
+	// No chain may be called complete while its shard can still be resumed.
+	if err := r.enter(ctx, kv.Replacing); err != nil {
+		return err
+	}
 	for _, c := range catalog {
 		if c.End().State == archive.Stopped && holds(topology, c) {
 			_ = r.From.Retire(ctx, c) // A target that is full must not stop a restore. A later one then needs AcceptLoss.
