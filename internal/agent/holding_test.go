@@ -12,6 +12,7 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/route"
+	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/memory"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -26,15 +27,21 @@ func (s targetSpy) Do(_ context.Context, target route.Target, _ func(rpc.Coalesc
 	return route.ErrAwaited
 }
 
+func startWithRouter(t *testing.T, store kv.Store, router agent.Router, modules []placewell.Module) *process {
+	p := &process{t: t, Agent: agent.New(agent.Config{
+		Program: must.Have(decl.Compile(modules))(t), Settings: must.Have(settings.Parse(nil, modules))(t),
+		Version: 7, Store: store, Router: router, Changed: func() {},
+	})}
+	t.Cleanup(p.Stop)
+	p.Lease(math.MaxInt64)
+	p.ctx = p.Context(t.Context())
+	return p
+}
+
 func TestACallIsIndependentOfAnOnlyReplicaUnlessItHasBeenInItsProcess(t *testing.T) {
 	modules := []placewell.Module{module(inner, write, placewell.MaxReplicas(1)), module(outer, call)}
 	spy := targetSpy{make(chan route.Target, 1)}
-	middle := &process{t: t, Agent: agent.New(agent.Config{
-		Program: must.Have(decl.Compile(modules))(t), Settings: must.Have(settings.Parse(nil, modules))(t),
-		Version: 7, Store: memory.New(), Router: spy, Changed: func() {},
-	})}
-	t.Cleanup(middle.Stop)
-	middle.Lease(math.MaxInt64)
+	middle := startWithRouter(t, memory.New(), spy, modules)
 	middle.run(stage(control.Alone), 1)
 	for independent, runs := range map[bool][]int{false: {0}, true: nil} {
 		first := start(t, memory.New(), modules...)
