@@ -10,6 +10,8 @@ import (
 
 // judge checks the promises against true time and the true log.
 type judge struct {
+	// heirs has the rollback that adopted each version.
+	heirs map[control.Version]control.Version
 	// timeouts has an entry for each version whose cut has committed.
 	timeouts map[control.Version]time.Duration
 	// newest is the highest version admitted, and highest the highest given out.
@@ -85,8 +87,9 @@ func (w *world) judgeCommit(next *rollout.State) {
 	w.require(len(next.Versions()) <= 2 || inIncident && len(next.Versions()) <= 2+rollout.MaxOlder, "%d versions are to run", len(next.Versions()))
 	for _, old := range state.Versions() {
 		runs := func(v rollout.Staged) bool { return v.Version == old.Version || v.Adopted == old.Version }
-		w.require(old.Stage == control.Starting || old.Version < next.Floor || slices.ContainsFunc(next.Versions(), runs),
-			"drain: %d leaves the orders before it is retired", old.Version)
+		if old.Stage != control.Starting && old.Version >= next.Floor && !slices.ContainsFunc(next.Versions(), runs) {
+			w.judgeDeparture(old.Running, next)
+		}
 	}
 	w.judgeBlue(state, next)
 	for _, r := range next.Rollouts {
@@ -114,13 +117,40 @@ func (w *world) judgeCommit(next *rollout.State) {
 	}
 }
 
+// judgeDeparture checks a version that leaves the orders before the floor has passed it.
+func (w *world) judgeDeparture(old rollout.Running, next *rollout.State) {
+	w.require(slices.ContainsFunc(next.Departed, func(d rollout.Departure) bool { return d.Version == old.Version }),
+		"drain: %d leaves the orders before it is retired", old.Version)
+	w.requireDrained(func(v control.Version) bool { return w.heirOf(v) == old.Version })
+}
+
+// heirOf returns the latest version that has adopted the processes of v, or else v.
+func (w *world) heirOf(v control.Version) control.Version {
+	for w.judge.heirs[v] != 0 {
+		v = w.judge.heirs[v]
+	}
+	return v
+}
+
+func (w *world) requireDrained(chosen func(control.Version) bool) {
+	for _, n := range w.nodes {
+		for v, requests := range n.owed {
+			w.require(n.dead || v <= w.judge.lost || !chosen(v) || requests.busyUntil <= w.now || n.clock() >= n.holder.Rights().Until,
+				"drain: %d is fenced or retired with a request in flight", v)
+		}
+	}
+}
+
 // judgeBlue checks each step in the life of the version before the latest cut.
 func (w *world) judgeBlue(state, next *rollout.State) {
 	j, blue := &w.judge, state.Blue
 	alive := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.dead })
 	switch {
 	case next.Serving.Version != state.Serving.Version && next.Serving.Adopted != 0:
-		j.adoptions++
+		if j.adoptions++; j.heirs == nil {
+			j.heirs = map[control.Version]control.Version{}
+		}
+		j.heirs[next.Serving.Adopted] = next.Serving.Version
 		w.require(next.Serving.Adopted == blue.Version && next.Serving.Build.Origin == blue.Build.Origin,
 			"one version: %d adopts the processes of another build", next.Serving.Version)
 		w.require(blue.Version >= state.Floor, "gone: %d is adopted after it was told to exit", blue.Version)
@@ -131,15 +161,14 @@ func (w *world) judgeBlue(state, next *rollout.State) {
 		if next.Standby {
 			j.stoodBy[blue.Version] = w.now
 		}
-		for _, n := range alive {
-			for v, requests := range n.owed {
-				w.require(v <= j.lost || v > blue.Version || requests.busyUntil <= w.now || n.clock() >= n.holder.Rights().Until,
-					"drain: %d is fenced or retired with a request in flight", v)
-			}
-		}
+		w.requireDrained(func(v control.Version) bool { return v < state.Serving.Version })
 	case blue.Version != 0 && next.Blue.Version == 0:
-		w.require(w.log.storeFloor > blue.Version, "gone: the store still takes the writes of %d", blue.Version)
-		j.gone = blue.Version + 1
+		last := blue.Version
+		for _, d := range state.Departed {
+			last = max(last, d.Version)
+		}
+		w.require(w.log.storeFloor > last, "gone: the store still takes the writes of %d", last)
+		j.gone = last + 1
 		for _, n := range alive {
 			w.judgeLease(n)
 		}

@@ -35,6 +35,8 @@ type managers struct {
 // leader is one term's leader. It goes on after it is deposed, for as long as its host lives.
 type leader struct {
 	*host
+	// fenced is the version that its last step had the store refuse.
+	fenced  control.Version
 	term    int
 	driver  *rollout.Driver
 	logging bool
@@ -131,6 +133,7 @@ func (l *leader) step() {
 		return
 	}
 	facts := l.facts()
+	facts.Fenced = l.fenced
 	action := l.driver.Step(l.clock(), time.Time{}, facts)
 	if active := l.driver.State().Active(); action.Commit != nil && facts.Judging != "" && active.Phase != 0 {
 		l.require(action.Commit.Find(active.ID).Phase != rollout.Done, "judging: %d is done without a verdict", active.Version)
@@ -141,6 +144,7 @@ func (l *leader) step() {
 			l.inTurn(func() { l.send(l.host, n.host, func() { n.notice(recall) }) })
 		}
 	}
+	l.fenced = action.Fence
 	switch {
 	case action.Commit != nil && l.log.flaky && l.chance(0.1):
 		l.driver.Refused()

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -32,6 +33,8 @@ type node struct {
 	quiet bool
 	// admitted holds the span of true time in which it admitted to each version.
 	admitted map[control.Version]*span
+	// heirs has the latest rollback that it knows to have adopted each of those.
+	heirs map[control.Version]control.Version
 	// longestHold is the longest that the gateway was closed. It is held if it has been since lastAdmitted.
 	longestHold, lastAdmitted time.Duration
 	held                      bool
@@ -41,7 +44,7 @@ type node struct {
 
 func (w *world) newNode() *node {
 	n := &node{host: w.newHost(), id: w.Uint64() | 1, quiet: w.chance(0.3), admitted: map[control.Version]*span{}}
-	n.owed = map[control.Version]*span{}
+	n.owed, n.heirs = map[control.Version]*span{}, map[control.Version]control.Version{}
 	n.holder = lease.NewHolder(n.id)
 	w.after(w.upTo(w.log.state.Lease/4), n.runs(func() {
 		n.ask()
@@ -145,6 +148,11 @@ func (n *node) obey(from *leader, sequence int, versions []rollout.Staged) {
 		if i := slices.Index(n.versions, v.Adopted); i >= 0 && slices.Contains(before, v.Adopted) {
 			n.versions[i] = v.Version
 		}
+		for old := range n.admitted {
+			if cmp.Or(n.heirs[old], old) == v.Adopted {
+				n.heirs[old] = v.Version
+			}
+		}
 		if n.ordered = append(n.ordered, v.Version); !slices.Contains(n.versions, v.Version) {
 			n.versions = append(n.versions, v.Version)
 		}
@@ -171,14 +179,20 @@ func (n *node) tell() {
 	}
 	status := control.Status{Machine: control.Machine{Incarnation: n.id}, Oldest: n.oldest}
 	for _, v := range n.versions {
-		idle := true
+		idle, own := true, control.VersionStatus{Version: v, Idle: n.holder.Rights().Closed(v, n.clock())}
 		for older, requests := range n.admitted {
 			idle = idle && (older > v || requests.busyUntil < n.now)
+			if requests.busyUntil >= n.now && cmp.Or(n.heirs[older], older) == v {
+				if own.Idle = false; older < v {
+					own.Inherited = min(cmp.Or(own.Inherited, v), older)
+				}
+			}
 		}
 		drained := idle && n.holder.Rights().Closed(v, n.clock())
 		asleep := v == n.holder.Rights().Standby
 		// No work outlasts a request here. A wait for quiet would hide a drain that ends too early.
-		status.Versions = append(status.Versions, control.VersionStatus{Version: v, Drained: drained, Quiet: true, Asleep: asleep})
+		own.Drained, own.Quiet, own.Asleep = drained, true, asleep
+		status.Versions = append(status.Versions, own)
 	}
 	n.send(n.host, l.host, func() { l.hear(status) })
 }
