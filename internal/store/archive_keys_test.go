@@ -2,6 +2,8 @@ package store_test
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -80,4 +82,20 @@ func TestABackupThatEndsWithAStopDoesNotVouchForALostShard(t *testing.T) {
 	if err := a.restoreInto(t.Context(), next, order); !errors.Is(err, restore.ErrLoss) {
 		t.Fatalf("the restore gave %v", err)
 	}
+}
+
+func TestDamageAfterTheInstantCostsOnlyItsKeys(t *testing.T) {
+	t.Parallel()
+	c, next := newCluster(t), newCluster(t)
+	s := c.addShard(1, "")[0]
+	next.addShard(1, "")
+	a, r := c.startBackup(c.backupDirectory()), &rounds{t: t, client: c.client(pki.Process)}
+	r.run(1)
+	order := restore.Store{At: a.awaitShipped(), AcceptLoss: true}
+	a.awaitShipped()
+	s.stop()
+	log := must.Have(filepath.Glob(a.plan.Target.Location + "/*/log/[0-9]*"))(t)
+	must.Pass(t, os.WriteFile(log[len(log)-1], []byte("damaged"), 0o600))
+	must.Pass(t, a.restoreInto(t.Context(), next, order))
+	wantValues(t, next.store(), "1", roundKeys()...)
 }

@@ -215,13 +215,16 @@ func (s *shipper) shipLog(ctx context.Context) error {
 		return err
 	}
 	var end archive.Segment
-	var shards *kv.Map
+	var settings kv.Settings
 	var needs kv.ShardSet
 	err := s.viewAnyShard(ctx, nil, func(v *shard.View) {
-		end, shards, needs = archive.Segment{Instant: v.Instant(), State: stateOf(v.Inspect())}, v.Settings().Map, v.Needs()
+		end, settings, needs = archive.Segment{Instant: v.Instant(), State: stateOf(v.Inspect())}, v.Settings(), v.Needs()
 	})
 	if err == nil {
-		err = s.noteRemovals(ctx, shards, end.Instant)
+		err = s.noteRemovals(ctx, settings.Map, end.Instant)
+	}
+	if err == nil && noted.Generation != settings.Generation+1 {
+		err = s.noteGeneration(ctx, settings.Generation, end.Instant)
 	}
 	if err == nil && noted.Needs == "" {
 		err = s.noteNeed(ctx, end.Instant, needs)
@@ -242,6 +245,14 @@ func (s *shipper) noteRemovals(ctx context.Context, m *kv.Map, now kv.Instant) e
 		}
 	}
 	return nil
+}
+
+func (s *shipper) noteGeneration(ctx context.Context, generation uint64, by kv.Instant) error {
+	err := s.archive.NoteGeneration(ctx, s.state().Chain, generation, by)
+	if err == nil {
+		s.update(func(p *kv.BackupProgress) { p.Generation = generation + 1 })
+	}
+	return err
 }
 
 // noteNeed tells the target which shards have records from an instant on, if that is news.

@@ -8,6 +8,7 @@
 //	CHAIN/bases/INDEX-INSTANT              a base: the names and objects of all its files at one moment
 //	CHAIN/log/AFTER-LAST-INSTANT-STATE     a segment: the commands in some entries of the log
 //	CHAIN/needs/INSTANT-SHARDS             the shards that have records from that instant on
+//	CHAIN/needs/generation-NUMBER-INSTANT  a generation that the shard had entered by that instant
 //
 // The other shards note a shard's removal, each as a chain that has only one empty segment.
 //

@@ -21,6 +21,7 @@ type Chain struct {
 
 	objects []string // all, by their whole names, in order
 	needs   []need   // oldest first
+	entries []entry
 	sources []Source // oldest first
 }
 
@@ -141,11 +142,14 @@ func (c *Chain) add(names []string) {
 		var b Base
 		var s Segment
 		var n need
+		var e entry
 		switch name = strings.TrimPrefix(name, c.Name+"/"); {
 		case scans(name, segmentForm, &s.After, &s.Last, &s.Instant, &s.State):
 			log = append(log, s)
 		case scans(name, baseForm, &b.Index, &b.Instant):
 			c.Bases = append(c.Bases, b)
+		case scans(name, entryForm, &e.generation, &e.by):
+			c.entries = append(c.entries, e)
 		case scans(name, needForm, &n.from, &n.shards):
 			c.needs = append(c.needs, n)
 		}

@@ -18,6 +18,7 @@ const (
 	baseForm    = "bases/%d-%d"
 	segmentForm = "log/%020d-%d-%d-%s"
 	needForm    = "needs/%d-%s"
+	entryForm   = "needs/generation-%d-%d"
 	filesFolder = "/files/"
 )
 
@@ -83,6 +84,23 @@ func (c *Chain) retirement() string { return fmt.Sprint(c.Name, "/retired-", c.E
 // The shard's own chain may never say so, since its servers may be stopped at once.
 func (a *Archive) NoteRemoval(ctx context.Context, m *kv.Map, shard int, by kv.Instant) error {
 	return a.PutSegment(ctx, ChainName(kv.Settings{Map: m, Index: shard}, 0, uint64(by)), Segment{Instant: by, State: Vacant}, nil)
+}
+
+// SalvageLog is ReadLog for those segments that are not damaged.
+func (a *Archive) SalvageLog(ctx context.Context, chain string, log []Segment, visit func(commands [][]byte) error) error {
+	for part := range slices.Chunk(log, transfers) {
+		err := a.ReadLog(ctx, chain, part, visit)
+		if errors.Is(err, ErrDamaged) {
+			err = nil
+			for one := range slices.Chunk(part, 1) {
+				err = errors.Join(err, unlessDamaged(a.ReadLog(ctx, chain, one, visit)))
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ReadLog visits the commands of each segment, in order.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 // A faulty place asks fault before each call, and about each name of a listing, which an error leaves out.
@@ -282,5 +283,44 @@ func TestTheStoresUnitMayWriteTheManualsBackupDirectory(t *testing.T) {
 	target := find("docs/continuous-backup.md", `backup start (/\S+)`)
 	if writable := find("deploy/systemd/placewell-store.service", `\nReadWritePaths=-?(\S+)`); !strings.HasPrefix(target, writable) {
 		t.Errorf("the unit may write %s, and not %s", writable, target)
+	}
+}
+
+func TestACopyOfTheClusterThatKeepsItsStoresNumberHidesNoInstant(t *testing.T) {
+	t.Parallel()
+	h, original, rehearsal := inDirectory(t), chainOf(0, 1), chainOf(0, 2)
+	h.base(original, 1)
+	h.log(original, 1, 9, Serving)
+	h.base(rehearsal, 4)
+	h.log(rehearsal, 4, 6, Serving)
+	must.Pass(t, h.NoteGeneration(t.Context(), rehearsal, 7, 40))
+	if latest := h.catalog().Latest(); latest != 90 {
+		t.Errorf("the latest instant is %d", latest)
+	}
+	var wrong error
+	if h.catalog().At(50)[0].Name != original {
+		wrong = errors.New("an instant at which both shipped gives the copy's records")
+	}
+	knownbug.Expect(t, "unforgotten-rehearsal-shares-target", wrong)
+}
+
+func TestAShardThatARestoreLeftBehindIsNoPartOfLaterInstants(t *testing.T) {
+	t.Parallel()
+	h, lost, stray, restored, added := inDirectory(t), chainOf(0, 1), chainOf(1, 1), chainOf(0, 2), chainOf(1, 2)
+	begin := func(chain string, from, to, generation uint64, needs kv.ShardSet) {
+		h.base(chain, from)
+		h.log(chain, from, to, Serving)
+		at := kv.Instant(10 * from)
+		must.Pass(t, errors.Join(h.NoteGeneration(t.Context(), chain, generation, at), h.NoteNeed(t.Context(), chain, at, needs)))
+	}
+	begin(lost, 1, 2, 0, "11")
+	begin(stray, 1, 12, 0, "11")
+	begin(restored, 4, 9, 7, "1")
+	begin(added, 6, 9, 7, "11")
+	must.Pass(t, h.NoteNeed(t.Context(), restored, 65, "11"))
+	h.base(stray, 7)
+	c := h.catalog()
+	if c.At(20)[1].Name != stray || len(c.At(50)) != 1 || c.At(80)[1].Name != added || c.Latest() != 90 {
+		t.Errorf("it has %d shards at 50, %s at 80, and ends at %d", len(c.At(50)), c.At(80)[1].Name, c.Latest())
 	}
 }

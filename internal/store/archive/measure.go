@@ -72,7 +72,7 @@ func (c Catalog) At(at kv.Instant) map[int]Source {
 			store = s.Store
 			clear(chosen) // A store that was given up may have run on beside its successor, and beyond it.
 		}
-		if s.Store == store && s.gives(at) {
+		if s.Store == store && s.gives(at) && !c.stranded(s.Chain, at) {
 			chosen[s.Shard] = s
 		}
 	}

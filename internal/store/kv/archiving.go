@@ -92,6 +92,8 @@ type BackupProgress struct {
 	Logged    int64
 	// Needs has the shards that the chain last said to have records.
 	Needs ShardSet `cbor:",omitempty"`
+	// Generation is the last that the chain says the shard to have entered, plus one.
+	Generation uint64 `cbor:",omitempty"`
 	// Ended means that the target has the commit with which a removed shard gave up its last slot. It ships nothing more.
 	Ended bool `cbor:",omitempty"`
 	// Damage says what the target was found to have lost, until a new base makes up for it.

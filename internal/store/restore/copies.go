@@ -31,6 +31,8 @@ type Past struct {
 	// The copies have the later keys of each chain up to its instant in keysTo, with their ages as of now.
 	keysTo map[string]kv.Instant
 	now    kv.Instant
+	// acceptLoss lets the later keys of a damaged segment be lost, as those of a missing one are.
+	acceptLoss bool
 }
 
 // A shardCopy is one shard of a Past.
@@ -78,6 +80,18 @@ func Fetch(ctx context.Context, from *archive.Archive, catalog archive.Catalog, 
 		return nil, errors.Join(err, p.Close())
 	}
 	return p, nil
+}
+
+// readLaterLog reads segments from after the instant, for their keys.
+func (p *Past) readLaterLog(ctx context.Context, chain string, log []archive.Segment, visit func(commands [][]byte) error) error {
+	if p.acceptLoss {
+		return p.archive.SalvageLog(ctx, chain, log, visit)
+	}
+	err := p.archive.ReadLog(ctx, chain, log, visit)
+	if errors.Is(err, archive.ErrDamaged) {
+		return fmt.Errorf("%w, which is from after the instant, and %w", err, ErrLoss)
+	}
+	return err
 }
 
 // Seal returns the fullest of the seals that the shards had.

@@ -1,0 +1,13 @@
+# stray-shard-spoils-later-restore
+
+**Found by** a model testing the fixes to backups and restores.
+
+**Symptom.** A store was restored into one shard, by managers that did not know of its second. That one ran on and shipped. A later restore exited 0 with 123 of 200 records.
+
+**Cause.** The stray shard had the store's number, and a restore took every chain that covered the instant.
+
+**Fix.** Each chain notes the generations that its shard enters. A chain counts only until another, in a generation that it never entered, takes its place or does without its shard.
+
+**Cost.** The stray shard still ships until its servers are stopped. Until then its chain is not pruned, and a restore needs `--accept-data-loss`.
+
+**Test.** `TestAShardThatARestoreLeftBehindIsNoPartOfLaterInstants`.
