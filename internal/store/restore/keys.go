@@ -135,7 +135,7 @@ func (p *Past) keepLaterKeys(ctx context.Context, catalog archive.Catalog, m *kv
 		log, _ := c.After(max(p.At, p.keysTo[c.Name]))
 		p.keysTo[c.Name] = c.End().Instant
 		reading.Go(func() error {
-			return p.archive.ReadLog(ctx, c.Name, log, func(commands [][]byte) error { return p.keepKeysIn(commands, m, space) })
+			return p.readLaterLog(ctx, c.Name, log, func(commands [][]byte) error { return p.keepKeysIn(commands, m, space) })
 		})
 	}
 	return reading.Wait()

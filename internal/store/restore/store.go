@@ -89,6 +89,7 @@ func (r *Store) Run(ctx context.Context) (err error) {
 	if err := past.rearrange(ctx, topology, mark); err != nil {
 		return err
 	}
+	past.acceptLoss = r.AcceptLoss
 	// Most of the later keys are read while the store still serves.
 	if err := past.keepLaterKeys(ctx, catalog, topology.Map, r.KeySpace); err != nil {
 		return err
