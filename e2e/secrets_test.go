@@ -75,3 +75,15 @@ func TestAClientOfOnesOwnLeavesAnAuditEntry(t *testing.T) {
 	}
 	knownbug.Expect(t, "own-client-leaves-no-audit-entry", wrong)
 }
+
+func TestALongQuoteOutlivesItsLeader(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{})
+	c.fails(c.deployment("stuck = true\nverbose = 1700")...)
+	for _, m := range c.Managers {
+		m.Kill()
+		must.Pass(t, m.Start())
+	}
+	c.ok(c.deployment(`greeting = "two"`)...)
+	contains(t, c.ok("history", "--json"), "the database is away"+strings.Repeat("!", 1700))
+}

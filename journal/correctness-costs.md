@@ -133,3 +133,27 @@ is an unexplained outlier. The other differences are within the spread.
 - A record may hold one more copy of the old form for each part that the old version changes and changes back, up to 256 KiB for several. The new version converts each.
 - After a restore or recovery, a build of v0.5.0 that calls `Settle` waits for one lease and for a reading of every idempotency key.
 - A giver that is several moves behind copies some records once for each move.
+
+## The fixes of v0.8.0
+
+Three runs each of 31b38d3b and 3714eaeb, in turn, on 4 cores of an idle host. The calls and operations are `BenchmarkCall`, `BenchmarkRequest` and
+`BenchmarkOperations`, in ns. The bookings are `bench/booking/run placewell -from 3000 -steps 2 -factor 1`, with both steps of each run.
+
+| | before | after |
+| --- | --- | --- |
+| A local call | 47, 46, 46 | 51, 57, 54 |
+| With a value | 93, 95, 97 | 120, 117, 116 |
+| With metadata | 401, 507, 438 | 460, 578, 585 |
+| With a context that can be cancelled | 1,754, 1,860, 2,284 | 1,924, 2,394, 2,038 |
+| A remote call over a pipe | 8,094, 13,688, 11,952 | 9,264, 8,258, 10,902 |
+| A request to a busy route | 22,096, 23,836, 33,512 | 20,886, 24,468, 21,401 |
+| A request to a rare route | 172,238, 196,019, 182,439 | 170,895, 197,606, 176,832 |
+| `Get` | 5,346, 5,070, 7,128 | 4,981, 5,939, 5,023 |
+| `Put` | 11,100, 9,774, 13,690 | 8,869, 9,633, 7,900 |
+| `Update` | 9,054, 11,260, 11,420 | 9,039, 11,246, 10,077 |
+| A booking's CPU, µs | 1,037 and 1,044; 997 and 943; 978 and 985 | 1,018 and 1,079; 987 and 954; 999 and 1,019 |
+| Its p50, ms | 8.2 and 8.7; 7.8 and 6.7; 7.8 and 8.4 | 7.9 and 9.9; 9.4 and 8.0; 8.0 and 8.2 |
+| Its p99, ms | 21 and 31; 19 and 15; 18 and 20 | 19 and 31; 84 and 90; 18 and 20 |
+
+A local call costs about 8 ns more, and 20 with a value. One run's p99 is four times the others. Its cores waited a second for the host's, against
+0.2 at most in the rest, but that is not proved to be the cause. The other differences are within the spread. Later fixes were not timed.

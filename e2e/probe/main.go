@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/placewell/placewell"
@@ -37,6 +38,8 @@ type front struct {
 	Greeting string
 	// Broken fails the module's check, and Stuck keeps it from opening.
 	Broken, Stuck bool
+	// Verbose adds so many bytes to the error of Stuck.
+	Verbose int
 	// Slow makes it take two seconds to open, and two to pass its check.
 	Slow bool
 	// Failing makes /greet answer 500, and Crashing makes it end the process.
@@ -50,7 +53,7 @@ func openFront(ctx context.Context, settings front) (*front, error) {
 		time.Sleep(2 * time.Second)
 	}
 	if settings.Stuck {
-		return nil, errors.New("the database is away")
+		return nil, errors.New("the database is away" + strings.Repeat("!", settings.Verbose))
 	}
 	if settings.Database != "" {
 		return nil, errors.New("\x1b[2J\u009b2Jcannot reach " + settings.Database)

@@ -100,7 +100,7 @@ func (r *leaderState) load() error {
 		return err
 	}
 	defer release()
-	state, err1 := rolloutsKey.Get(log)
+	state, err1 := r.loggedRollouts(log)
 	controls, err2 := controlsKey.Get(log)
 	shards, err3 := storekeeper.MapKey.Get(log)
 	restore, err4 := r.unfinishedRestore()

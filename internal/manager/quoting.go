@@ -8,6 +8,8 @@ import (
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/manager/quotes"
 	"github.com/placewell/placewell/internal/manager/records"
+	"github.com/placewell/placewell/internal/manager/rollout"
+	"github.com/placewell/placewell/internal/replica"
 )
 
 // markQuotes marks the program's words in a node's status. Each text has the runtime's own first.
@@ -31,8 +33,11 @@ func markQuotes(status *control.Status) {
 func markNotices(notices []notice.Notice) {
 	for i, n := range notices {
 		separator := ": "
-		if n.Kind == "sweep_failing" {
+		switch n.Kind {
+		case "sweep_failing":
 			separator = "; "
+		case "undeclared_error":
+			separator = " "
 		}
 		notices[i].Text = quotes.Mark(n.Text, separator)
 	}
@@ -49,4 +54,13 @@ func (r *leaderState) sealQuotes(writes []records.Write) []records.Write {
 // showQuotes returns a copy of value as the operator who gave a command may read it.
 func showQuotes[T any](ctx context.Context, r *leaderState, value T) (T, error) {
 	return records.Edited(value, quotes.Showing(operatorOf(ctx).Role, r.Authority).Encoded)
+}
+
+// loggedRollouts unseals their quotes, which are longer sealed, and would be clipped.
+func (r *leaderState) loggedRollouts(log replica.Getter) (*rollout.State, error) {
+	state, err := rolloutsKey.Get(log)
+	if err != nil {
+		return nil, err
+	}
+	return records.Edited(state, quotes.Unsealing(r.Authority).Encoded)
 }

@@ -12,6 +12,7 @@ by its number of threads. Clients may hold only half of `maxconn`, or their requ
 The first fix closed each client's connection after one request. It was wrong: Node's `fetch` takes any end of a connection that said `close` for
 the end of its body, so every broken stream would have looked whole to it.
 
-The flood of `TestOnlySaturatedGatewaysAreSparedTheirExcess` came from one client, which is now too slow on a busy host. Ten share the same requests.
+The flood of `TestOnlySaturatedGatewaysAreSparedTheirExcess` comes from one client. With the second pass it was too slow in three runs, on 20 cores at a load average of
+over 110. Ten clients were tried, but a review found that easier, so the test is as it was.
 
 Test: `TestAGatewaysDeathReachesStockClientsAsAnError`.

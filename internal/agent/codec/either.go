@@ -114,6 +114,7 @@ func (e either) append(buf []byte, v unsafe.Pointer) ([]byte, error) {
 
 // restored returns the pointers of the value that the methods make of data, by their paths.
 func (e either) restored(data []byte) map[string]reflect.Value {
+	defer func() { _ = recover() }() // A method that is promoted from a pointer runs on nil.
 	made := reflect.New(e.typ)
 	if len(data) == 0 || e.methods.decode(data, made.UnsafePointer()) != nil {
 		return nil

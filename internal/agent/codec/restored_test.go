@@ -61,3 +61,15 @@ func TestAValueKeepsThePointersThatItsMethodsRestore(t *testing.T) {
 		}
 	}
 }
+
+func TestAStructThatEmbedsAPointerWithMethodsTravels(t *testing.T) {
+	type sum struct {
+		*big.Int
+		coin *coin
+	}
+	for _, got := range bothWays(t, sum{big.NewInt(7), coins["USD"]}) {
+		if got.Int64() != 7 || got.coin.code != "USD" {
+			t.Errorf("got %#v", got)
+		}
+	}
+}

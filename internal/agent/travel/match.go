@@ -2,6 +2,7 @@ package travel
 
 import (
 	"errors"
+	"iter"
 	"reflect"
 	"slices"
 
@@ -73,15 +74,10 @@ func (n node) isUndeclared(d *declarations, target error) bool {
 // matchesByAddress reports whether a copy's Is method would accept target if the two shared those pointers that lead to
 // equal values, as the original may have. It changes the copy.
 func matchesByAddress(copied, target error) (matches bool) {
-	const depth = 2 // The error itself, and its fields.
-	addressable := func(err error) reflect.Value {
-		v := reflect.New(reflect.TypeOf(err)).Elem()
-		v.Set(reflect.ValueOf(err))
-		return v
-	}
-	own := addressable(copied)
-	for _, ours := range codec.Pointers(own, depth) {
-		for _, theirs := range codec.Pointers(addressable(target), depth) {
+	own, ourPointers := pointersIn(copied)
+	_, theirPointers := pointersIn(target)
+	for _, ours := range ourPointers {
+		for _, theirs := range theirPointers {
 			if reflect.DeepEqual(ours.Interface(), theirs.Interface()) && !ours.Equal(theirs) {
 				ours.Set(theirs)
 				matches = true
@@ -89,6 +85,15 @@ func matchesByAddress(copied, target error) (matches bool) {
 		}
 	}
 	return matches && own.Interface().(matcher).Is(target)
+}
+
+// pointersIn lists an error's pointer and those in its fields. What lies behind them may be a package's variable.
+func pointersIn(err error) (reflect.Value, iter.Seq2[string, reflect.Value]) {
+	v, depth := reflect.New(reflect.TypeOf(err)).Elem(), 1
+	if v.Set(reflect.ValueOf(err)); v.Kind() == reflect.Pointer {
+		depth++
+	}
+	return v, codec.Pointers(v, depth)
 }
 
 // mayHaveBeen reports whether the original had the type and text of a target that is not declared.

@@ -13,7 +13,6 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -40,7 +39,7 @@ func start(t *testing.T) running {
 	dir := must.Have(os.MkdirTemp("", "ha"))(t) // a socket's path must be short
 	front := filepath.Join(dir, "front")
 	dial := func(context.Context, string, string) (net.Conn, error) { return net.Dial("unix", front) }
-	r := running{Proxy{filepath.Join(dir, "haproxy.cfg"), filepath.Join(dir, "master")}, t, &http.Client{Transport: &http.Transport{DialContext: dial, MaxIdleConnsPerHost: 10}}}
+	r := running{Proxy{filepath.Join(dir, "haproxy.cfg"), filepath.Join(dir, "master")}, t, &http.Client{Transport: &http.Transport{DialContext: dial}}}
 	text, _, _ := strings.Cut(string(must.Get(os.ReadFile("../../../deploy/haproxy.cfg"))), "    server gateway1")
 	text = strings.Replace(text, "    user haproxy\n    group haproxy\n", "", 1) // Only root can become another user.
 	must.Pass(t, os.WriteFile(r.File, []byte(strings.ReplaceAll(text, "10.0.0.100:80", front)), 0o600))
@@ -173,7 +172,7 @@ func TestTakingAFileBackKeepsTheOperatorsEdit(t *testing.T) {
 
 func TestOnlySaturatedGatewaysAreSparedTheirExcess(t *testing.T) {
 	t.Parallel()
-	const requests, clients = 500, 10
+	const requests = 500
 	var reached [3]atomic.Int32
 	r, routes := start(t), []string{"/saturated", "/refusing", "/well"}
 	must.Have(r.Update(t.Context(), twoEach(t, routes, func(route int, w http.ResponseWriter) {
@@ -187,21 +186,14 @@ func TestOnlySaturatedGatewaysAreSparedTheirExcess(t *testing.T) {
 		}
 	})))(t)
 	must.Eventually(t, "most requests for saturated gateways end at HAProxy", func() bool {
-		var flood sync.WaitGroup
-		for range clients { // One alone is no flood on a busy host.
-			flood.Go(func() {
-				for range requests / clients {
-					for route, path := range routes {
-						response, text := r.send(http.MethodGet, "http://x"+path) //nolint:bodyclose // send has
-						if response.Header.Get("Placewell-Outcome") != "refused" || route > 0 && text != "" {
-							t.Errorf("%s got %s: %s", path, response.Status, text)
-							return
-						}
-					}
+		for range requests {
+			for route, path := range routes {
+				response, text := r.send(http.MethodGet, "http://x"+path) //nolint:bodyclose // send has
+				if response.Header.Get("Placewell-Outcome") != "refused" || route > 0 && text != "" {
+					t.Fatalf("%s got %s: %s", path, response.Status, text)
 				}
-			})
+			}
 		}
-		flood.Wait()
 		return reached[0].Swap(0) < requests/2
 	})
 }

@@ -55,20 +55,30 @@ func Sealing(authority *pki.Authority) Treatment {
 	}
 }
 
-// Showing turns quotes into the plain text that an operator of a role may read.
-func Showing(role pki.Role, authority *pki.Authority) Treatment {
-	return func(inside string) string {
-		encoded, isSealed := strings.CutPrefix(inside, sealedMark)
-		switch {
-		case role != pki.Admin && role != pki.Deployer:
-			return withheld
-		case !isSealed:
-			return inside
-		}
+// Unsealing reverses Sealing. A quote that another authority has sealed stays as it is.
+func Unsealing(authority *pki.Authority) Treatment {
+	return func(inside string) string { return opening + unseal(inside, authority) + closing }
+}
+
+func unseal(inside string, authority *pki.Authority) string {
+	if encoded, isSealed := strings.CutPrefix(inside, sealedMark); isSealed {
 		sealed, _ := base64.RawStdEncoding.DecodeString(encoded) // Unseal notices any damage.
 		if text, err := authority.Unseal(sealed); err == nil {
 			return string(text)
 		}
-		return unreadable
+	}
+	return inside
+}
+
+// Showing turns quotes into the plain text that an operator of a role may read.
+func Showing(role pki.Role, authority *pki.Authority) Treatment {
+	return func(inside string) string {
+		if role != pki.Admin && role != pki.Deployer {
+			return withheld
+		}
+		if inside = unseal(inside, authority); strings.HasPrefix(inside, sealedMark) {
+			return unreadable
+		}
+		return inside
 	}
 }
