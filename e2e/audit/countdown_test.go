@@ -42,7 +42,8 @@ func (r *rig) awaitLoggedCut(leader *local.Member, from int64) {
 
 // answerLate has some gateways take their last countdown only after the cut, and get no other for a
 // while. Its bounds are then all that keeps them from admitting to the old version.
-func answerLate(cut time.Time, followers, late []*local.Member) {
+// The followers are silent from silence milliseconds before the cut.
+func answerLate(cut time.Time, silence time.Duration, followers, late []*local.Member) {
 	at := func(ms time.Duration, do func(*local.Member), members []*local.Member) {
 		time.Sleep(time.Until(cut.Add(ms * time.Millisecond)))
 		for _, m := range members {
@@ -50,7 +51,7 @@ func answerLate(cut time.Time, followers, late []*local.Member) {
 		}
 	}
 	pause, resume := (*local.Member).Pause, (*local.Member).Resume
-	at(-150, pause, followers)
+	at(-silence, pause, followers)
 	at(-40, pause, late)
 	at(-30, resume, followers)
 	at(5, pause, followers)
@@ -60,7 +61,7 @@ func answerLate(cut time.Time, followers, late []*local.Member) {
 
 // cutWithLateAnswers releases a build, and probes ten gateways through its cut. Most of them hear late.
 // A status would come too late to give the cut's instant, so it assumes some notice, and returns the true one.
-func (r *rig) cutWithLateAnswers(assumed time.Duration, build string, command ...string) (notice time.Duration) {
+func (r *rig) cutWithLateAnswers(assumed, silence time.Duration, build string, command ...string) (notice time.Duration) {
 	managers := r.byRole(r.Managers)
 	from := must.Have(os.Stat(managers[0].Log))(r.t).Size()
 	defer background(func(context.Context) {
@@ -71,7 +72,7 @@ func (r *rig) cutWithLateAnswers(assumed time.Duration, build string, command ..
 	r.awaitLoggedCut(managers[0], from)
 	logged := time.Now()
 	stop := background(func(ctx context.Context) { r.probe(ctx, r.Machines[:10]) })
-	answerLate(logged.Add(assumed), managers[1:], r.Machines[:7])
+	answerLate(logged.Add(assumed), silence, managers[1:], r.Machines[:7])
 	time.Sleep(200 * time.Millisecond)
 	stop()
 	rollouts := r.status().Rollouts
@@ -82,8 +83,14 @@ func (r *rig) cutWithLateAnswers(assumed time.Duration, build string, command ..
 }
 
 // Followers answer the countdown only in a fleet of 50 or more, so this test runs alone.
-// On a busy host its pauses may miss a cut, which then does not count.
-func TestGatewaysHearLateFromFollowers(t *testing.T) {
+func TestGatewaysHearLateFromFollowers(t *testing.T) { hearLate(t, 150) }
+
+// A follower that has heard of a cut early passes those loose bounds on, so that all gateways open to the
+// new version about as late. Here none has, and the prompt gateways open well before the late ones.
+func TestGatewaysHearLateFromFollowersThatHaveJustHeard(t *testing.T) { hearLate(t, 280) }
+
+// On a busy host the pauses may miss a cut, which then does not count.
+func hearLate(t *testing.T, silence time.Duration) {
 	fullOnly(t)
 	const wanted, mostCuts, assumed, tolerance = 16, 60, 290 * time.Millisecond, 15 * time.Millisecond
 	r := startFleet(t, "a", 1, 51)
@@ -97,7 +104,7 @@ func TestGatewaysHearLateFromFollowers(t *testing.T) {
 			if cuts%2 == 1 {
 				build, command = "a", []string{"rollback"}
 			}
-			notice := r.cutWithLateAnswers(assumed, build, command...)
+			notice := r.cutWithLateAnswers(assumed, silence, build, command...)
 			r.logf("the cut came %v after its log line", notice)
 			if (notice - assumed).Abs() <= tolerance {
 				hits++
