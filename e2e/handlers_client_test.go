@@ -18,8 +18,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"github.com/placewell/placewell/e2e/handlers"
 	"github.com/placewell/placewell/internal/base/must"
 )
@@ -81,27 +79,8 @@ func (s site) get(path string) string {
 	return string(o.body)
 }
 
-// exchange sends a case's request, and again for as long as a starved host refuses it as overload. There a gateway
-// rightly makes requests wait, and takes a client that half-closes meanwhile for one that has left.
-func (s site) exchange(protocol string, c handlers.Case, path, key string) observation {
-	for giveUp := time.Now().Add(exchangePatience); ; time.Sleep(100 * time.Millisecond) {
-		o := s.exchangeOnce(protocol, c, path, key)
-		overloaded := c.Method == http.MethodHead || bytes.HasPrefix(o.body, []byte("the service is overloaded"))
-		if o.header.Get("Placewell-Outcome") != "refused" || !overloaded || !hostIsStarved() || time.Now().After(giveUp) {
-			return o
-		}
-	}
-}
-
-// hostIsStarved reports whether over four threads have lately wanted each processor.
-// The load is the whole host's, so all its processors count, even those that the test may not use.
-func hostIsStarved() bool {
-	host := must.Get(procfs.NewDefaultFS())
-	return must.Get(host.LoadAvg()).Load1 > 4*float64(len(must.Get(host.Stat()).CPU))
-}
-
-// exchangeOnce uses a new connection.
-func (s site) exchangeOnce(protocol string, c handlers.Case, path, key string) (o observation) {
+// exchange sends a case's request on a new connection.
+func (s site) exchange(protocol string, c handlers.Case, path, key string) (o observation) {
 	header := http.Header{"Dialled": {s.address}}
 	if maps.Copy(header, c.Header); key != "" {
 		header.Set("Idempotency-Key", key)

@@ -70,20 +70,24 @@ func TestHandlersBehaveAsUnderNetHTTP(t *testing.T) {
 	t.Run("a dead gateway ends no stream cleanly", func(t *testing.T) { checkDeadGateway(t, remote, c.Machines[0]) })
 }
 
+// A gateway takes a waiting client that half-closes or leaves for a sign of overload. So those cases run
+// alone, with no request to wait for.
 func compareAll(t *testing.T, plain, gateway site) {
-	var group errgroup.Group
-	group.SetLimit(12) // many cases sleep
-	for i, c := range handlers.Cases() {
-		for _, protocol := range protocols {
-			if c.Only == nil || slices.Contains(c.Only, protocol) {
-				group.Go(func() error {
-					t.Run(c.Name+" "+protocol, func(t *testing.T) { compare(t, plain, gateway, protocol, i, c) })
-					return nil
-				})
+	for leaves, atOnce := range map[bool]int{false: 12, true: 1} { // many cases sleep
+		var group errgroup.Group
+		group.SetLimit(atOnce)
+		for i, c := range handlers.Cases() {
+			for _, protocol := range protocols {
+				if leaves == (c.Leave || c.HalfClose) && (c.Only == nil || slices.Contains(c.Only, protocol)) {
+					group.Go(func() error {
+						t.Run(c.Name+" "+protocol, func(t *testing.T) { compare(t, plain, gateway, protocol, i, c) })
+						return nil
+					})
+				}
 			}
 		}
+		must.Pass(t, group.Wait())
 	}
-	must.Pass(t, group.Wait())
 }
 
 func compare(t *testing.T, plain, gateway site, protocol string, number int, c handlers.Case) {

@@ -6,6 +6,6 @@
 - **Cause:** The test was wrong to assume that a gateway never limits its route. A gateway that logged each refusal showed two kinds, and both are meant. A waiting
   request whose client has half-closed is taken to have left. Enough of those put the gateway in a hurry, and it then refuses others at once.
   The test ignores the response to a client that leaves, so such a refusal would explain the second symptom, which the first log cannot prove.
-- **Fix:** The test's client sends a request again if it is refused as overload, for up to 20 s, but only while the load average is over four for each processor.
-  Every other response is compared as before.
+- **Fix:** The cases that half-close or leave run alone, so they wait for no other request. No refusal is excused.
+  An earlier fix sent a refused request again while the host's load was high, which would have hidden a wrong refusal there.
 - **Not done:** To keep a half-closed request in line would also keep those of clients that have left, which is what feeds an overload. docs/http.md now states the refusal.
