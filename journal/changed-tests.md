@@ -158,3 +158,9 @@ A model that wrote none of these read every test that lost a line. No test was r
 | The rollout simulation's nodes and followers | Stricter. A wait for quiet no longer covers for the drain. The old follower stays, as that of v0.6.0, in two seeds of three |
 | The sabotage `countdown-keeps-blue` | **The audit no longer caught it,** in [two runs](scheduled-cut.md). Only `TestFollowersCountDownToTheSameInstant` is known to |
 | The other four sabotage patches, and the tests of joining and of the log's files | They follow the code or a signature |
+
+## A call that was not lost
+
+`TestALostCallDoesNotWaitForTheLinksNextUseOnceItHasTimedOut` failed 3 to 6 runs in 100 on a busy host, at 31b38d3b too. Its call was answered within
+2 ms, so it had taken the stream, and the loss that the test sets up had not happened. The set-up now repeats until a call is lost. What must
+follow from the loss is unchanged.

@@ -128,22 +128,29 @@ func TestALostCallIsRepairedWhileTheServerKeepsTalking(t *testing.T) {
 }
 
 func TestALostCallDoesNotWaitForTheLinksNextUseOnceItHasTimedOut(t *testing.T) {
-	arrived := make(chan uint16, 1)
-	conn, _, drop := openLane(t, func(ctx context.Context, op uint16, request, reply []byte) ([]byte, error) {
-		if op == 1 {
-			arrived <- op
+	var lostArrival chan uint16
+	// A lane that has just backed off sends the call on the stream, where it cannot be lost.
+	must.Eventually(t, "a call is lost, and times out", func() bool {
+		arrived := make(chan uint16, 1)
+		lostArrival = arrived
+		conn, _, drop := openLane(t, func(ctx context.Context, op uint16, request, reply []byte) ([]byte, error) {
+			if op == 1 {
+				arrived <- op
+			}
+			return echo(ctx, op, request, reply)
+		})
+		conn.mu.Lock()
+		conn.liveness.Probe = time.Hour
+		conn.mu.Unlock()
+		drop[1].Store(true)
+		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		defer cancel()
+		_, err := conn.Call(ctx, 1, nil, nil)
+		if err != nil && !errors.Is(err, outcome.ErrUnknown) {
+			t.Fatalf("got %v", err)
 		}
-		return echo(ctx, op, request, reply)
+		return err != nil
 	})
-	conn.mu.Lock()
-	conn.liveness.Probe = time.Hour
-	conn.mu.Unlock()
-	drop[1].Store(true)
-	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
-	defer cancel()
-	if _, err := conn.Call(ctx, 1, nil, nil); !errors.Is(err, outcome.ErrUnknown) {
-		t.Fatalf("got %v", err)
-	}
 	must.Eventually(t, "the call arrives", func() bool { return len(arrived) == 1 })
 }
 
