@@ -151,7 +151,7 @@ func TestALostCallDoesNotWaitForTheLinksNextUseOnceItHasTimedOut(t *testing.T) {
 		}
 		return err != nil
 	})
-	must.Eventually(t, "the call arrives", func() bool { return len(arrived) == 1 })
+	must.Eventually(t, "the call arrives", func() bool { return len(lostArrival) == 1 })
 }
 
 func TestAGoodbyeDoesNotOvertakeALostReply(t *testing.T) {
