@@ -34,7 +34,7 @@ func (d *Driver) departing(now clock.Time, someBusy bool) *State {
 	leaving := d.state.leaving()
 	for _, v := range leaving {
 		alone := len(leaving) == 1 && (!someBusy || d.state.Serving.Adopted == 0)
-		if alone || v.Build.Origin == 0 || !someBusy && !v.Build.Bad {
+		if d.upgrading || alone || v.Build.Origin == 0 || !someBusy && !v.Build.Bad {
 			continue
 		}
 		if len(d.Leases.DrainingAlone(now, v.Version, v.Build.Timeout)) == 0 && (v.Build.Bad || d.hasSettled(now, v.Version)) {
@@ -71,14 +71,15 @@ func (d *Driver) fenceDeparted(now clock.Time, facts Facts, action Action) Actio
 		if v.Fenced || now.Sub(d.departedSince[v.Version]) < allowed && len(d.Leases.ClosingAlone(now, v.Version)) > 0 {
 			continue
 		}
-		d.Leases.End(v.Version)
+		if d.Leases.End(v.Version); action.Fence != 0 {
+			continue // The shards are asked about one at a time.
+		}
 		if action.Fence = v.Version; facts.Fenced == v.Version && action.Commit == nil && !d.scheduled {
 			action.Commit = s.edit(0, func(s *State, _ *Rollout) {
 				s.Departed = slices.Clone(s.Departed)
 				s.Departed[i].Fenced = true
 			})
 		}
-		break
 	}
 	return action
 }

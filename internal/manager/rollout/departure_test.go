@@ -166,3 +166,21 @@ func TestABadBuildIsFencedBesideARequestThatItsRollbackHasAdopted(t *testing.T) 
 		t.Errorf("in the end the state is %+v", n.state)
 	}
 }
+
+func TestNoVersionDepartsWhileAManagerWouldForgetIt(t *testing.T) {
+	n := newIncident(t)
+	n.facts.Upgrading = true
+	n.deployAndRollBack(false)
+	if n.pass(2 * settleTime); n.state.Departed != nil {
+		t.Errorf("%v have departed", n.state.Departed)
+	}
+}
+
+func TestASilentShardKeepsNoDepartedVersionLeased(t *testing.T) {
+	n := newIncident(t)
+	n.Committed(n.now, n.state.edit(0, func(s *State, _ *Rollout) { s.Departed = []Departure{{Version: 2}, {Version: 3}} }))
+	n.fenceDeparted(n.now, Facts{}, Action{})
+	if grant, _ := n.Leases.Grant(n.now, n.now, lease.Request{Holder: 1}); len(grant.Ended) != 2 {
+		t.Errorf("the leases of %v have ended", grant.Ended)
+	}
+}
