@@ -43,8 +43,10 @@ func (a *Agent) unleased(parent context.Context, e *versionState, module int) *f
 func (a *Agent) open(ctx context.Context, module int, replica *host.Replica) error {
 	program := a.config.Program
 	a.workload.detached.openModule(module)
-	life := &replicaLife{Context: ctx, closed: replica.Closed, closeBegan: replica.CloseBegan, limited: program.Description.Modules[module].MaxReplicas > 0}
+	life := newReplicaLife(ctx, replica, program.Description.Modules[module].MaxReplicas > 0)
+	defer life.opened.Store(true)
 	f := a.unleased(life, a.opensFor(module), module)
+	life.done = f.Done()
 	err := f.guard("its open function", func() error {
 		config, err := a.config.Settings.For(module)
 		if err == nil {

@@ -3,11 +3,10 @@ package agent
 import (
 	"context"
 	"sync/atomic"
-	"time"
 
 	"github.com/placewell/placewell/internal/agent/host"
-	"github.com/placewell/placewell/internal/agent/txn"
 	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
 )
 
@@ -17,8 +16,26 @@ type replicaLife struct {
 	// closed is done once Close has returned, and limited is set if the module has MaxReplicas.
 	closed  context.Context
 	limited bool
-	// closeBegan is the replica's.
-	closeBegan *atomic.Pointer[time.Time]
+	// done is that of the context which the open function gets, and opened is set once that has returned.
+	done   <-chan struct{}
+	opened atomic.Bool
+	// lasts takes the place of the open function's context in calls and tables.
+	lasts context.Context
+}
+
+// lastsIntoClose bounds replicaLife.lasts. A worker may stop only at an error, and the Close that waits for it must have time left.
+const lastsIntoClose = control.CloseTimeout / 3
+
+func newReplicaLife(ctx context.Context, replica *host.Replica, limited bool) *replicaLife {
+	lasts, end := context.WithCancel(replica.Closed)
+	life := &replicaLife{Context: ctx, closed: replica.Closed, limited: limited, lasts: lasts}
+	context.AfterFunc(ctx, func() {
+		defer end()
+		if life.opened.Load() {
+			sleep.For(lasts, lastsIntoClose)
+		}
+	})
+	return life
 }
 
 var errReplicaClosed = outcome.Refused("this replica has closed, and its module has MaxReplicas, so another may have taken its place")
@@ -31,30 +48,31 @@ func (r *request) outlivesReplica() error {
 	return nil
 }
 
-// Lasting returns the context for a call or a table's operation. That is ctx, unless it comes from the open
-// function of a replica that is closing. It then lasts until Close returns, so that the module can store what it holds.
+// Lasting returns the context for a call or a table's operation. That is ctx, unless it ends just when that of an open function does.
+// It then lasts into Close, so that the module can store what it holds. One that the program can cancel is left as it is.
 func Lasting(ctx context.Context) context.Context {
-	if !host.AnyClosing() {
+	f, plain := ctx.(*frame)
+	if !plain {
+		f = frameOf(ctx)
+	}
+	if f == nil || f.scope.request.workload != nil {
 		return ctx
 	}
-	return throughClose(ctx)
+	if life, fromOpen := f.scope.request.origin.(*replicaLife); fromOpen && ctx.Done() == life.done {
+		return &lastingContext{life.lasts, ctx}
+	}
+	return ctx
 }
 
-func throughClose(ctx context.Context) context.Context {
-	f := frameOf(ctx)
-	if f == nil {
-		return ctx
-	}
-	life, fromOpen := f.scope.request.origin.(*replicaLife)
-	if !fromOpen || life.closeBegan.Load() == nil || life.closed.Err() != nil || txn.Of(ctx) != nil || ctx.Err() == nil {
-		return ctx
-	}
-	// A worker that stops only at an error must not keep its Close waiting for ever.
-	deadline := life.closeBegan.Load().Add(control.CloseTimeout)
-	if own, has := ctx.Deadline(); has && own.Before(deadline) {
-		deadline = own
-	}
-	lasting, cancel := context.WithDeadline(context.WithoutCancel(ctx), deadline)
-	context.AfterFunc(life.closed, cancel)
-	return lasting
+// A lastingContext ends with one context, and has the values of another.
+type lastingContext struct {
+	context.Context
+	values context.Context
+}
+
+func (c *lastingContext) Value(key any) any { return c.values.Value(key) }
+
+// AfterFunc lets package context attach children without a goroutine for each.
+func (c *lastingContext) AfterFunc(run func()) (stop func() bool) {
+	return context.AfterFunc(c.Context, run)
 }

@@ -350,8 +350,6 @@ func (h *Host) live(wanted context.Context, index int, measure bool) error {
 	}
 	h.measuring.RLock()
 	defer h.measuring.RUnlock()
-	r.beginClose()
-	defer closingReplicas.Add(-1)
 	end()
 	h.config.Close(index, r)
 	return nil

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
-	"time"
 )
 
 // Replica is one run of a module.
@@ -22,8 +21,6 @@ type Replica struct {
 	// Closed is done once the replica has closed, or has failed to open.
 	Closed     context.Context
 	noteClosed context.CancelFunc
-	// CloseBegan holds nil until then. It does not keep the replica's memory.
-	CloseBegan *atomic.Pointer[time.Time]
 
 	// calls counts the calls under way, plus closed once no more may enter.
 	calls   atomic.Int64
@@ -34,21 +31,10 @@ type Replica struct {
 const closed = math.MinInt64
 
 func newReplica(draining context.Context) *Replica {
-	r := &Replica{drained: make(chan struct{}), CloseBegan: new(atomic.Pointer[time.Time])}
+	r := &Replica{drained: make(chan struct{})}
 	r.Ending, r.stop = context.WithCancel(draining)
 	r.Closed, r.noteClosed = context.WithCancel(context.Background())
 	return r
-}
-
-// closingReplicas counts those of every Host whose Close is running.
-var closingReplicas atomic.Int32
-
-// AnyClosing is a quick look at whether some replica's Close is running.
-func AnyClosing() bool { return closingReplicas.Load() != 0 }
-
-func (r *Replica) beginClose() {
-	r.CloseBegan.Store(new(time.Now()))
-	closingReplicas.Add(1)
 }
 
 // Enter counts a call, unless the replica is stopping. The replica is not closed
