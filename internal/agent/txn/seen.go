@@ -12,8 +12,8 @@ import (
 // access by the goroutine that makes it, from its start to its return. So the verdict depends neither on the layout nor on a method's own goroutines.
 //
 // Invariant: no Put or Delete commits if another goroutine may have changed its record since a read on which it may rest.
-// That is its own goroutine's first read, since a later one does not show that the first was dropped. A goroutine
-// that has not read the record may have been handed the value, so then it is any Get in the scope.
+// That is its own goroutine's first read, since a later one does not show that the first was dropped, or a Get by the scope's
+// function, which may have handed it the value. For a goroutine that has not read the record, it is any Get in the scope.
 
 var errLostChange = errors.New("the transaction wrote nothing, because a Put or Delete could have lost a change that another of its calls or goroutines " +
 	"made after the record was read; use Update for a record that they share")
@@ -79,10 +79,12 @@ func (s *Scope) mayLose(put, change access) bool {
 	precedes := func(read access, how usage) bool {
 		return read.place == put.place && read.usage&how != 0 && read.start <= put.start
 	}
-	if first := slices.IndexFunc(s.accesses, func(a access) bool { return a.by == put.by && precedes(a, sawValue) }); first >= 0 {
-		return s.accesses[first].start < change.end
-	}
-	return slices.ContainsFunc(s.accesses, func(a access) bool { return a.by != change.by && precedes(a, gotValue) && a.start < change.end })
+	ownRead := func(a access) bool { return a.by == put.by && precedes(a, sawValue) }
+	hasRead := slices.ContainsFunc(s.accesses, ownRead)
+	return slices.ContainsFunc(s.accesses, func(a access) bool {
+		handed := precedes(a, gotValue) && (a.by == ownStrand || !hasRead)
+		return (ownRead(a) || handed) && a.start < change.end
+	})
 }
 
 // usages returns what the scope has done to each of the branch's keys.
