@@ -8,9 +8,11 @@ import (
 	"io"
 	"slices"
 	"time"
+	_ "time/tzdata" // A schedule names its zone, which the operator's machine may lack.
 
 	"github.com/spf13/cobra"
 
+	"github.com/placewell/placewell/internal/agent/task"
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/queue"
@@ -54,7 +56,7 @@ func taskListCommand() *cobra.Command {
 			return nil, err
 		}
 		tasks := []listedTask{}
-		err = queue.Selection{Kind: o.args[0], State: *state}.Each(ctx, store, func(t queue.Task) bool {
+		err = task.Selection{Kind: o.args[0], State: *state}.Each(ctx, store, func(t queue.Task) bool {
 			listed := listedTask{ID: t.ID, Time: t.Time.Time(), Attempts: t.Attempts, Cause: t.Cause}
 			if forms, err := inspectRecord(table, t.Value); err == nil {
 				listed.Argument = forms[0].Value
@@ -77,7 +79,7 @@ func showTasks(out io.Writer, tasks []listedTask) {
 
 func taskRetryCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "retry TASK [ID...]", Short: "Run tasks again that gave up or are held, with their old IDs and all their retries"}
-	retry := func(ctx context.Context, o operator, store kv.Store, tasks queue.Selection) (int, error) {
+	retry := func(ctx context.Context, o operator, store kv.Store, tasks task.Selection) (int, error) {
 		status, err := o.Status(ctx)
 		if err != nil {
 			return 0, err
@@ -92,19 +94,19 @@ func taskRetryCommand() *cobra.Command {
 
 func taskDropCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "drop TASK [ID...]", Short: "Delete tasks, by default among those that gave up"}
-	drop := func(ctx context.Context, _ operator, store kv.Store, tasks queue.Selection) (int, error) {
+	drop := func(ctx context.Context, _ operator, store kv.Store, tasks task.Selection) (int, error) {
 		return tasks.Drop(ctx, store)
 	}
 	return changeTasks(cmd, stateFlag(cmd, queue.Failed, queue.Held, queue.Waiting, queue.Running), "dropped", drop)
 }
 
-type taskChange func(context.Context, operator, kv.Store, queue.Selection) (found int, _ error)
+type taskChange func(context.Context, operator, kv.Store, task.Selection) (found int, _ error)
 
 func changeTasks(cmd *cobra.Command, state *queue.State, done string, change taskChange) *cobra.Command {
 	cmd.Args = cobra.MinimumNArgs(1)
 	all := cmd.Flags().Bool("all", false, "choose every task of the kind and state")
 	return operate(cmd, func(ctx context.Context, o operator) error {
-		tasks := queue.Selection{Kind: o.args[0], State: *state, IDs: slices.Compact(slices.Sorted(slices.Values(o.args[1:])))}
+		tasks := task.Selection{Kind: o.args[0], State: *state, IDs: slices.Compact(slices.Sorted(slices.Values(o.args[1:])))}
 		if *all == (len(tasks.IDs) > 0) {
 			return errors.New("give either the IDs of some tasks or --all")
 		}

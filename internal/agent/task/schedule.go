@@ -120,13 +120,36 @@ type progress struct {
 	doubtUntil kv.Instant
 }
 
-// upcoming returns the schedule's record, and the first time that it has not sent. That is zero if the schedule is new or has changed.
-func (k *Kind) upcoming(ctx context.Context, store kv.Store) (progress, time.Time, error) {
-	record, err := store.Get(ctx, kv.Key{Space: scheduleSpace, Name: k.Name})
+func scheduleKey(kind string) kv.Key { return kv.Key{Space: scheduleSpace, Name: kind} }
+
+func scheduledID(kind string, due time.Time) string {
+	return kind + due.UTC().Format("-20060102T1504Z")
+}
+
+// readProgress also returns the text of the schedule, which is empty if the kind has never had one.
+func readProgress(ctx context.Context, store kv.Store, kind string) (progress, string, error) {
+	record, err := store.Get(ctx, scheduleKey(kind))
 	in := field.Read(record.Value)
 	text := string(in.Bytes())
 	// A record of v0.7.0 lacks the last two numbers, which then read as 0.
-	p := progress{record.Revision, kv.Instant(in.Uint()), kv.Instant(in.Uint()), kv.Instant(in.Uint())}
+	return progress{record.Revision, kv.Instant(in.Uint()), kv.Instant(in.Uint()), kv.Instant(in.Uint())}, text, err
+}
+
+func (p progress) value(text string) []byte {
+	return field.AppendUints(field.AppendBytes(nil, text), uint64(p.sentUntil), uint64(p.generation), uint64(p.doubtUntil))
+}
+
+// lastUntil returns the last of the times from due on that is not after end.
+func (s *Schedule) lastUntil(due, end time.Time) time.Time {
+	for next := due; !next.IsZero() && !next.After(end); next = s.Next(next) {
+		due = next
+	}
+	return due
+}
+
+// upcoming returns the schedule's record, and the first time that it has not sent. That is zero if the schedule is new or has changed.
+func (k *Kind) upcoming(ctx context.Context, store kv.Store) (progress, time.Time, error) {
+	p, text, err := readProgress(ctx, store, k.Name)
 	if text != k.Schedule.text {
 		return p, time.Time{}, err
 	}
@@ -149,7 +172,7 @@ func (r *Runner) keepSchedule(ctx context.Context) {
 // advanceSchedule brings the record up to date, and reports whether it was of the store's generation already.
 // It ignores errors, since the next round shows whether this runner or another has done the work.
 func (r *Runner) advanceSchedule(ctx context.Context, p progress, due time.Time) (knewGeneration bool) {
-	w := kv.Write{Key: kv.Key{Space: scheduleSpace, Name: r.Name}, If: p.revision, Version: r.Version}
+	w := kv.Write{Key: scheduleKey(r.Name), If: p.revision, Version: r.Version}
 	page, err := queue.LookNow(ctx, r.Store, w.Key.Slot())
 	if err != nil {
 		return false
@@ -165,7 +188,7 @@ func (r *Runner) advanceSchedule(ctx context.Context, p progress, due time.Time)
 	if hasCome {
 		p.sentUntil = now
 	}
-	w.Value = field.AppendUints(field.AppendBytes(nil, r.Schedule.text), uint64(p.sentUntil), uint64(p.generation), uint64(p.doubtUntil))
+	w.Value = p.value(r.Schedule.text)
 	if hasCome && !due.IsZero() {
 		_ = r.sendScheduled(ctx, w, p, due)
 	} else {
@@ -176,9 +199,7 @@ func (r *Runner) advanceSchedule(ctx context.Context, p progress, due time.Time)
 
 // sendScheduled writes the record p by w, and with it sends one task, for the last of the times from due on that has come.
 func (r *Runner) sendScheduled(ctx context.Context, w kv.Write, p progress, due time.Time) error {
-	for next := due; !next.IsZero() && !next.After(p.sentUntil.Time()); next = r.Schedule.Next(next) {
-		due = next
-	}
+	due = r.Schedule.lastUntil(due, p.sentUntil.Time())
 	sent := kv.InstantOf(due)
 	if sent <= p.doubtUntil && p.generation != 0 {
 		sent = min(sent, p.generation-1)
@@ -193,6 +214,6 @@ func (r *Runner) sendScheduled(ctx context.Context, w kv.Write, p progress, due 
 			return err
 		}
 		// After a restore, the task may be sent again. It then has its old ID, and counts as restored.
-		return table.Send(ctx, r.Table, due, table.Sending{ID: r.Name + due.UTC().Format("-20060102T1504Z"), Sent: sent})
+		return table.Send(ctx, r.Table, due, table.Sending{ID: scheduledID(r.Name, due), Sent: sent})
 	})
 }

@@ -77,10 +77,10 @@ func (s *oneGeneration) Step(ctx context.Context, w kv.Write, step kv.Step) (kv.
 	return answer, err
 }
 
-// lookLatest is Look at the shard whose clock is furthest on. No task that is later than that has fallen due.
+// lookLatest is LookNow at the shard whose clock is furthest on. No task that is later than that has fallen due.
 func lookLatest(ctx context.Context, store kv.Store) (latest Page, _ error) {
 	for _, probe := range store.Map().Probes() {
-		page, err := Look(ctx, store, probe)
+		page, err := LookNow(ctx, store, probe)
 		if err != nil {
 			return latest, err
 		}
