@@ -13,7 +13,6 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -64,13 +63,7 @@ func TestRepliesDroppedBehindAProxyThatRetries(t *testing.T) {
 				time.Sleep(100 * time.Millisecond)
 				got = try()
 			}
-			// A gateway whose clients give up this soon refuses whatever cannot start at once, a repeat included.
-			again := try()
-			for tries := 0; tries < 100 && again.outcome == "refused" && strings.HasPrefix(again.body, "the service is overloaded"); tries++ {
-				time.Sleep(100 * time.Millisecond)
-				again = try()
-			}
-			if got.outcome != "done" || again.body != got.body ||
+			if again := try(); got.outcome != "done" || again.body != got.body ||
 				again.header.Get("Placewell-Original-Version") != got.body[:1] {
 				t.Errorf("request %s, given up after %s: %+v, then %+v", id, patience, got, again)
 			}
