@@ -8,4 +8,5 @@
 - **Cost:** Such an index refuses reads once, after the first deploy with this library. A program that sorts by such a field, or groups by one whose methods vary, does not start.
 - **Notes:** The zero is marshalled when `NewIndex` runs. If the methods use a table that is filled later, a new meaning of the zero goes unseen.
   Only records that lack the field are then in the wrong group, and their value has changed its meaning too.
+- **Later:** This fix caused [two bugs](renamed-enum-empties-index.md).
 - **Test:** `TestAnIndexByAnEnumOutlastsItsNumbers`, `TestAnIndexIsFilledAgainOnceItsZeroMeansSomethingElse` and `TestAnIndexTakesOnlyMethodsThatItCanRelyOn`.

@@ -72,7 +72,7 @@ func DeclareIndex(d *Declaration, group reflect.Type, options IndexOptions) *Ind
 
 func (x *Index) define(group reflect.Type, options IndexOptions) (err error) {
 	d, own := x.table, x.table.forms[0]
-	if x.group, err = own.indexField(Ordering{Field: options.Group}); err != nil {
+	if x.group, err = own.indexField(Ordering{Field: options.Group}, false); err != nil {
 		return err
 	}
 	x.name = fmt.Sprintf("%q", options.Group)
@@ -84,7 +84,7 @@ func (x *Index) define(group reflect.Type, options IndexOptions) (err error) {
 		x.name += suffix
 	}
 	for _, o := range options.Order {
-		f, err := own.indexField(o)
+		f, err := own.indexField(o, true)
 		if err != nil {
 			return err
 		}
@@ -118,7 +118,7 @@ func (x *Index) define(group reflect.Type, options IndexOptions) (err error) {
 }
 
 // indexField finds a field by its stored names, which are joined by dots.
-func (f *format) indexField(o Ordering) (indexField, error) {
+func (f *format) indexField(o Ordering, sorts bool) (indexField, error) {
 	found, p := indexField{descending: o.Descending}, f.root
 	for name := range strings.SplitSeq(o.Field, ".") {
 		m, ok := p.members[name]
@@ -131,7 +131,7 @@ func (f *format) indexField(o Ordering) (indexField, error) {
 	if found.encode == nil {
 		return found, fmt.Errorf("%s is a %s, and must be a string, number, boolean, array of bytes or time.Time", o.Field, p.typ)
 	}
-	found.spelling, found.stored = spellingOf(p.typ), *encoders{}.of(p.typ, o.Field)
+	found.spelling, found.stored = spellingOf(p.typ, sorts), *encoders{}.of(p.typ, o.Field)
 	return found, nil
 }
 
@@ -177,8 +177,10 @@ func (f indexField) appendInOrder(order []byte, value reflect.Value) ([]byte, er
 	switch {
 	case f.spelling == respelled:
 		return f.appendRespelled(order, value)
-	case f.spelling == verbatim && !isBlank(value) && !marshalsVerbatim(value):
-		return nil, fmt.Errorf("this %s does not marshal as its own bytes, though others do; index a field of a plain type", f.typ)
+	case f.spelling == verbatim && !isBlank(value):
+		if same, _ := marshalsVerbatim(value); !same {
+			return nil, fmt.Errorf("this %s does not marshal as its own bytes; index a field of a plain type", f.typ)
+		}
 	}
 	start := len(order)
 	order = f.encode(order, value)

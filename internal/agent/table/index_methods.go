@@ -27,8 +27,9 @@ const (
 
 var errVaries = errors.New("its methods marshal one value in several ways, so its group could not be found; index a field of a plain type")
 
-// spellingOf takes a type that has an orderedEncoder.
-func spellingOf(t reflect.Type) spelling {
+// spellingOf takes a type that has an orderedEncoder. If its methods reject the sample, it is
+// taken for verbatim only if it sorts, since it cannot do that otherwise.
+func spellingOf(t reflect.Type, sorts bool) spelling {
 	sample := reflect.New(t).Elem()
 	switch {
 	case !holdsMarshaller(t):
@@ -44,14 +45,14 @@ func spellingOf(t reflect.Type) spelling {
 	default:
 		return respelled
 	}
-	if marshalsVerbatim(sample) {
+	if same, err := marshalsVerbatim(sample); same || err != nil && sorts {
 		return verbatim
 	}
 	return respelled
 }
 
 // marshalsVerbatim takes an addressable string or array of bytes, on which its methods need not work.
-func marshalsVerbatim(v reflect.Value) bool {
+func marshalsVerbatim(v reflect.Value) (bool, error) {
 	var own []byte
 	if v.Kind() == reflect.String {
 		own = []byte(v.String())
@@ -59,7 +60,7 @@ func marshalsVerbatim(v reflect.Value) bool {
 		own = v.Bytes()
 	}
 	data, err := guard(func([]byte) ([]byte, error) { return cbor.Marshal(v.Addr().Interface()) }, nil)
-	return err == nil && (bytes.Equal(data, appendText(nil, own)) || bytes.Equal(data, append(appendHead(nil, cborBytes, uint64(len(own))), own...)))
+	return bytes.Equal(data, appendText(nil, own)) || bytes.Equal(data, append(appendHead(nil, cborBytes, uint64(len(own))), own...)), err
 }
 
 // appendRespelled appends what a group's value is stored as. A zero that cannot be stored has a group too, since a record may lack the field.
@@ -78,9 +79,16 @@ func (f indexField) appendRespelled(buf []byte, v reflect.Value) ([]byte, error)
 	return append(buf, data...), nil
 }
 
-// respelledName returns what a respelled group adds to its index's name. A record that lacks the field reads as the
-// zero, and so lies in another group once that means something else. The index must then be filled again.
+// respelledName returns what a respelled group adds to its index's name: a hash of what the zero and an enum's numbers write.
+// So the index is filled again if a name is spelt anew, or if the zero of records that lack the field means something else.
 func (f indexField) respelledName() (string, error) {
-	zero, err := f.appendRespelled(nil, reflect.New(f.typ).Elem())
-	return fmt.Sprintf(" as marshalled (zero %08x)", uint32(xxhash.Sum64(zero))), err
+	const lowest, highest = -128, 1023
+	value := reflect.New(f.typ).Elem()
+	written, err := f.appendRespelled(nil, value)
+	for n := lowest; n <= highest && (value.CanInt() || value.CanUint()); n++ {
+		value.Set(reflect.ValueOf(n).Convert(f.typ))
+		name, _ := f.appendRespelled(nil, value) // Most numbers have none.
+		written = appendText(written, name)
+	}
+	return fmt.Sprintf(" as marshalled (%08x)", uint32(xxhash.Sum64(written))), err
 }

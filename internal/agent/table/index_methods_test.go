@@ -113,3 +113,39 @@ func TestAVersionThatMayNotWriteDeletesNoEntry(t *testing.T) {
 	expectListed(context.WithValue(t.Context(), table.SessionKey{}, checking), t, badByShip, 1, 0)
 	expectListed(serving, t, byShip, 1, 1)
 }
+
+func TestAnIndexIsFilledAgainOnceAnEnumIsRespelled(t *testing.T) {
+	h := &harbour{t: t, store: memory.New()}
+	for i, name := range []string{"settled", "settled", "paid"} {
+		renumber(t, "open", name)
+		held, byStatus := indexedBy[status]()
+		if _, _, err := byStatus.List(h.deploy(held), 1, "", 1); errors.Is(err, state.ErrIndexIncomplete) != (name == "paid") {
+			t.Errorf("deploy %d, which writes %s: %v", i+1, name, err)
+		}
+	}
+}
+
+type port string
+
+func (p port) MarshalBinary() ([]byte, error) {
+	if len(p) != 5 {
+		return nil, errors.New("no port")
+	}
+	return []byte(p), nil
+}
+
+func (p *port) UnmarshalBinary(data []byte) error {
+	*p = port(data)
+	return nil
+}
+
+func TestAStringWhoseMethodsCheckItCanSort(t *testing.T) {
+	legs := statetest.NewTable[cargo[port]]("legs")
+	byPort := state.NewIndex[int](legs, "Ship", state.Ascending("Value"))
+	ctx := (&harbour{t: t, store: memory.New()}).deploy(legs)
+	must.Pass(t, legs.Put(ctx, "a", cargo[port]{Value: "NOOSL"}))
+	must.Pass(t, legs.Put(ctx, "b", cargo[port]{Value: "LVRIX"}))
+	if page, _, err := byPort.List(ctx, 0, "", 2); err != nil || len(page) != 2 || page[0].Key != "b" {
+		t.Errorf("got %v, %v", page, err)
+	}
+}
