@@ -23,7 +23,7 @@ func (s *server) viewRecords(ctx context.Context, requests []*kv.Request, read f
 		switch {
 		case v.Stopped():
 			refused = errStopped
-		case v.NeedsReminder() && !known.covers(v.Settings().ID()):
+		case v.NeedsReminder(known.expected) && !known.covers(v.Settings().ID()):
 			refused = errUnreminded
 		case v.Unchecked(known.ownFor(v), known.Seen), v.Database() != s.history.database.Load():
 			refused = errUnchecked

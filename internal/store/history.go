@@ -200,6 +200,7 @@ func (h *history) check(b *shard.Batch, known evidence) error {
 	if id == kv.Unnamed {
 		// The last commit was to a shard that this empty one has replaced. Its time still matters if a dump is being loaded.
 		h.last.Store(&kv.Mark{Time: known.own.Time})
+		h.reminders.expected.Store(false)
 	}
 	b.CheckHistory(append(called.commits, known.ownFor(b.View), known.Seen)...)
 	if called.rival != "" && !b.Stopped() {
@@ -209,7 +210,7 @@ func (h *history) check(b *shard.Batch, known evidence) error {
 		return err
 	}
 	h.rivalled.Store(nil)
-	if b.NeedsReminder() && !known.covers(id) {
+	if b.NeedsReminder(known.expected) && !known.covers(id) {
 		return errUnreminded
 	}
 	if known.Lasting {

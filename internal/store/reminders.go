@@ -6,8 +6,11 @@ import (
 
 	"github.com/placewell/placewell/internal/base/fanout"
 	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/shard"
+	"github.com/placewell/placewell/internal/transport/pki"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 var errUnreminded = outcome.Refused("this server has yet to hear from the leading manager whether the shard has lost writes")
@@ -18,6 +21,16 @@ type reminders struct {
 	// outdated is the latest reminder from before a roll call that some server did not answer.
 	outdated atomic.Pointer[kv.Reminder]
 	asking   atomic.Bool
+	// expected makes the server wait for a reminder whatever its rows say, since they may have gone back.
+	// It ends when the server finds no shard in them, or meets a manager that sends none.
+	expected atomic.Bool
+}
+
+// meet takes note of a caller. While a manager of the previous release runs, no shard has been promised reminders.
+func (r *reminders) meet(peer rpc.Peer) {
+	if peer.Role == pki.Manager && peer.Release < release.Current {
+		r.expected.Store(false)
+	}
 }
 
 // evidence is what a server knew before it read some rows. Those must descend from both marks.
@@ -25,10 +38,11 @@ type evidence struct {
 	own kv.Mark
 	kv.Reminder
 	outdated bool
+	expected bool
 }
 
 func (h *history) evidence() evidence {
-	e := evidence{own: h.latest()}
+	e := evidence{own: h.latest(), expected: h.reminders.expected.Load()}
 	if r := h.reminders.latest.Load(); r != nil {
 		e.Reminder, e.outdated = *r, r == h.reminders.outdated.Load()
 	}

@@ -43,6 +43,7 @@ type Config struct {
 	// Register, if set, adds other services to the server.
 	Register func(*rpc.Server)
 	// Announce, if set, is called before the server accepts connections. Status is nil on PostgreSQL.
+	// A server that announces itself has managers, and waits for their word before it serves the rows that it starts with.
 	Announce func(ctx context.Context, server *rpc.Server, status func() replica.Status)
 	// Vacate must have the server stopped, and started again with an empty Dir. A restore calls it, and it must not wait.
 	Vacate func()
@@ -114,6 +115,7 @@ func Run(ctx context.Context, config Config) error {
 	s.resolver.due = make(chan struct{}, 1)
 	s.backups.cluster, s.backups.vacate = config.Credential.Cluster(), config.Vacate
 	s.history.dir = dir
+	s.history.reminders.expected.Store(config.Announce != nil)
 	s.history.last.Store(&last)
 	s.history.shard.Store(uint64(last.Shard))
 	s.listTurn, s.intakeTurn, s.choreTurn = newRestingTurn(), newRestingTurn(), newRestingTurn()

@@ -58,7 +58,10 @@ func (v *View) watched() bool { return v.settings.shards != nil && !v.settings.h
 func (v *View) keepsHistory() bool { return v.reading.MayRewind || v.generation.reminded }
 
 // NeedsReminder reports whether a server must have had a kv.Reminder before it uses the rows.
-func (v *View) NeedsReminder() bool { return v.generation.reminded && v.watched() && !v.Stopped() }
+// Rows that expect none may be from before an upgrade, so it is enough that the server expects one.
+func (v *View) NeedsReminder(expected bool) bool {
+	return (expected || v.generation.reminded) && v.watched() && !v.Stopped()
+}
 
 // ExpectReminders records that the managers will go on sending them.
 func (b *Batch) ExpectReminders() {
