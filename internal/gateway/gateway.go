@@ -92,7 +92,7 @@ type Gateway struct {
 	cutOff        atomic.Bool
 	isolated      atomic.Bool
 	evacuated     atomic.Bool
-	lossKnown     atomic.Pointer[clock.Time] // since when a shard is known to lack writes
+	lossKnown     atomic.Pointer[knownLoss] // nil unless a shard is known to lack writes
 	lastLog       atomic.Int64
 	egress        egress
 	origins       originGrants

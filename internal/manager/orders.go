@@ -54,6 +54,10 @@ type dispatch struct {
 func (d *dispatcher) pass() time.Duration {
 	state, placers := d.running()
 	snapshot := d.fleet.Snapshot()
+	lost := d.stores.LostWrites()
+	for _, n := range snapshot.Nodes {
+		n.Warn(lost)
+	}
 	// Until the picture is whole, nodes do best to keep the orders that they have.
 	unplanned := func(p *placer) bool { return p.placement.Load() == nil && (!d.began || p.release.Adopts != 0) }
 	if snapshot.Partial || slices.ContainsFunc(placers, unplanned) || d.ctx.Err() != nil {
@@ -63,7 +67,7 @@ func (d *dispatcher) pass() time.Duration {
 
 	common := control.Orders{Stores: d.stores.Map(), Managers: d.members(), ReportEvery: reportEvery(len(snapshot.Nodes))}
 	common.Revoked = d.Credential.Revocations()
-	common.LostWrites = d.stores.HasLostWrites()
+	common.LostWrites = lost
 	common.SpareManagers = d.healer.round.Load().view.Spares(true)
 	common.ZoneContacts = zoneContacts(snapshot.Nodes)
 	versions := d.prepare(state, placers, snapshot, common.Managers)

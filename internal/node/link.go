@@ -132,7 +132,10 @@ func (n *node) watchOrders(ctx context.Context, conn *rpc.Conn, memory *memory) 
 		if err != nil {
 			return err
 		}
-		have = orders
+		if have = orders; have.Warning {
+			n.heed(have.LostWrites)
+			continue
+		}
 		n.apply(have)
 		enrol.HomeOf(n.dialer.Credential).NoteManagers(have.Managers)
 		n.standing.noteOrders()

@@ -8,6 +8,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/route"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 // apply makes the gateway and the supervisor follow whole orders.
@@ -65,6 +66,13 @@ func (n *node) apply(orders control.Orders) {
 			slog.Warn("cannot save the managers' addresses", "cause", err)
 		}
 	}
+}
+
+// heed follows orders that are only a warning.
+func (n *node) heed(lost []kv.ShardID) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.gateway.WithholdAnswers(lost)
 }
 
 func (n *node) addVersion(release *control.Release, router *route.Router) {

@@ -30,8 +30,10 @@ type Orders struct {
 	Stranded bool
 	// Closed makes the gateway fail its health check, since work is withheld from its zone. It serves what still comes.
 	Closed bool `cbor:",omitempty"`
-	// LostWrites makes the gateway withhold stored answers, since a shard may lack the writes that they report.
-	LostWrites bool `cbor:",omitempty"`
+	// LostWrites lists the shards that lack writes. It makes the gateway withhold stored answers, which may report those.
+	LostWrites []kv.ShardID `cbor:",omitempty"`
+	// Warning means that the leader has no orders yet. The node keeps those that it has, and takes only LostWrites.
+	Warning bool `cbor:",omitempty"`
 	// Sequence rises with each change, within one connection.
 	Sequence uint64
 	// Versions has at most two entries. The node stops every other version.

@@ -1,11 +1,14 @@
 package fleet
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 // A node's orders keep a gap that grows with the fleet. Each machine that starts or stops a module
@@ -27,9 +30,28 @@ func (n Node) Order(orders control.Orders) {
 	}
 	l.fleet.mu.Lock()
 	defer l.fleet.mu.Unlock()
+	l.order(orders)
+}
+
+// Warn changes only LostWrites in a node's orders, so it needs no picture of the fleet. Only Order ends a warning.
+func (n Node) Warn(lost []kv.ShardID) {
+	l := n.link
+	if l == nil || len(lost) == 0 || n.Machine.Release < release.Current { // An older node would take a warning for whole orders.
+		return
+	}
+	l.fleet.mu.Lock()
+	defer l.fleet.mu.Unlock()
+	if !slices.Equal(l.wanted.LostWrites, lost) {
+		orders := *cmp.Or(l.deferred, &l.wanted)
+		orders.LostWrites, orders.Warning = lost, orders.Warning || l.wanted.Sequence == 0
+		l.order(orders)
+	}
+}
+
+func (l *Link) order(orders control.Orders) {
 	gap := min(time.Duration(len(l.fleet.nodes))*gapPerMachine, longestGap)
 	switch l.deferred = nil; {
-	case l.wanted.Sequence == 0 || l.wanted.Recall != orders.Recall || l.wanted.LostWrites != orders.LostWrites ||
+	case l.wanted.Sequence == 0 || l.wanted.Warning || l.wanted.Recall != orders.Recall || !slices.Equal(l.wanted.LostWrites, orders.LostWrites) ||
 		!slices.EqualFunc(l.wanted.Versions, orders.Versions, sameStage):
 		gap = 0
 	case same(l.wanted, orders, sameVersion):
@@ -67,7 +89,7 @@ func sameButForAdvice(a, b control.VersionOrders) bool {
 }
 
 func same(a, b control.Orders, versions func(a, b control.VersionOrders) bool) bool {
-	return a.Stores == b.Stores && a.Revoked == b.Revoked && a.Closed == b.Closed && a.LostWrites == b.LostWrites &&
+	return a.Stores == b.Stores && a.Revoked == b.Revoked && a.Closed == b.Closed && slices.Equal(a.LostWrites, b.LostWrites) &&
 		a.ReportEvery == b.ReportEvery && a.Stranded == b.Stranded && a.Recall == b.Recall &&
 		slices.Equal(a.Managers, b.Managers) && slices.Equal(a.SpareManagers, b.SpareManagers) &&
 		maps.Equal(a.ZoneContacts, b.ZoneContacts) && slices.EqualFunc(a.Versions, b.Versions, versions)

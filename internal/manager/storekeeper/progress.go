@@ -104,20 +104,21 @@ func (p *progress) advance(commit kv.Mark) (unconfirmed bool) {
 	return false
 }
 
-// HasLostWrites reports whether some shard is known to lack writes, and no generation has voided the answers to them.
-func (k *Keeper) HasLostWrites() bool {
-	for _, shard := range k.progress.all() {
+// LostWrites lists, in order, the shards that are known to lack writes whose answers no generation has voided.
+func (k *Keeper) LostWrites() (lost []kv.ShardID) {
+	for id, shard := range k.progress.all() {
 		if shard.Lost {
-			return true
+			lost = append(lost, id)
 		}
 	}
-	return false
+	slices.Sort(lost)
+	return lost
 }
 
-// changeProgress has the nodes told if the change affects HasLostWrites.
+// changeProgress has the nodes told if the change affects LostWrites.
 func (k *Keeper) changeProgress(change func()) {
-	before := k.HasLostWrites()
-	if change(); k.HasLostWrites() != before {
+	before := k.LostWrites()
+	if change(); !slices.Equal(k.LostWrites(), before) {
 		k.leader.Changed.Ring()
 	}
 }

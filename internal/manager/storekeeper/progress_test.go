@@ -112,7 +112,7 @@ func withOldDisk(t *testing.T) (w *watchedShard, present, old string, seen kv.Ma
 func (w *watchedShard) seenSince(earlier kv.Mark) (seen kv.Mark) {
 	w.leadUntil("the shard has shown a commit", func(k *Keeper) bool {
 		seen = k.progress.seen(w.shards.ID(0))
-		return seen.Clock != earlier.Clock && !k.HasLostWrites()
+		return seen.Clock != earlier.Clock && !k.hasLostWrites()
 	})
 	return seen
 }
@@ -131,18 +131,20 @@ func TestManagersThatWentBackWithAShardLearnOfThatFromAnother(t *testing.T) {
 		_, err := w.client.Remind(t.Context(), w.address, toOther)
 		return err == nil
 	})
-	w.leadUntil("the shard has stopped", (*Keeper).HasLostWrites)
+	w.leadUntil("the shard has stopped", (*Keeper).hasLostWrites)
 }
 
 func TestEveryLaterLeaderKnowsWhatAShardHasLost(t *testing.T) {
 	w, present, old, seen := withOldDisk(t)
 	stop := w.serve(t.TempDir())
-	w.leadUntil("the shard has been seen empty", func(k *Keeper) bool { return k.latest().Lost(0) && k.HasLostWrites() })
+	w.leadUntil("the shard has been seen empty", func(k *Keeper) bool { return k.latest().Lost(0) && k.hasLostWrites() })
 	stop()
 	stop = w.serve(old)
-	w.leadUntil("the old disk has stopped the shard", func(k *Keeper) bool { return k.latest().Stopped() != nil && k.HasLostWrites() })
+	w.leadUntil("the old disk has stopped the shard", func(k *Keeper) bool { return k.latest().Stopped() != nil && k.hasLostWrites() })
 	stop()
-	w.leadUntil("the silent shard still counts as lacking writes", (*Keeper).HasLostWrites)
+	w.leadUntil("the silent shard still counts as lacking writes", (*Keeper).hasLostWrites)
 	w.serve(present)
 	w.seenSince(seen)
 }
+
+func (k *Keeper) hasLostWrites() bool { return len(k.LostWrites()) > 0 }
