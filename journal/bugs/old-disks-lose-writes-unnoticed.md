@@ -17,3 +17,5 @@
 - **A wrong turn:** The first draft stored why a shard had stopped in a new flag, which a server of v0.7.0 beside it could not have read.
 - **Tests:** `TestAShardWithOldDisksNeverServes`, `TestEveryLaterLeaderKnowsWhatAShardHasLost`, `TestALeaderThatTheManagersCannotReachIsRemindedByAFollower` and
   `TestTheManagersSpeakForAServerThatIsSilentWhenItsDatabaseGoesBack`. `TestAServerThatLooksReplacedKeepsTheOnlyCopy` relied on the old disks serving, and now accepts the loss first.
+
+`TestDisksThatLackOnlyTheCommitsSinceTheLastReminderDoNotServe` shows what stays open, as an expected failure.

@@ -11,3 +11,5 @@
 - **Cost:** A server that is down must be started or replaced before `shard resume`. While one is silent, each look at the shard takes 200 ms longer.
 - **What is left:** Two servers that cannot reach each other learn of each other's commits only through the managers' [reminders](old-disks-lose-writes-unnoticed.md), which take up to half a second.
 - **Tests:** `TestAServerDoesNotServeACopyWhileAnotherUsesTheOriginal` and `TestACopyIsNotResumedWhileAServerIsSilent`.
+
+`TestServersThatAreCutApartDoNotServeTwoDatabases` shows what stays open, as an expected failure.

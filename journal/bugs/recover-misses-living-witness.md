@@ -8,3 +8,5 @@
 - **Fixed for shards:** The recovery begins a generation, and the managers [remind](old-disks-lose-writes-unnoticed.md) every server of it. The pair's rows lack that commit, so they stop.
 - **What is left:** The managers have nobody to remind them. Their recovery relies on the lost members being stopped for good, as the manual requires.
 - **Test:** `TestAShardWithOldDisksNeverServes` covers the reminder, and not this way of coming by old rows.
+
+`TestAWitnessThatARecoveryLeftOutHonoursNoToken` shows what stays open, as an expected failure.
