@@ -7,7 +7,7 @@ These verdicts are model-labelled. A model that wrote none of the changes read e
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| `TestRepliesDroppedBehindAProxyThatRetries` | A repeat had to succeed at once, and may now be refused as overload 100 times | **Weaker**, in availability only. One run and the same answer are still required |
+| `TestRepliesDroppedBehindAProxyThatRetries` | A repeat had to succeed at once, and may now be refused as overload 100 times | Weaker, so the change was taken back |
 | `TestTheUnreadRestOfABodyIsNotARequest` | It no longer requires `Connection: close`, which only proxies now get | **It was weaker**: a mutant that hid the header from proxies passed the package. `TestAProxyIsToldThatAnUnreadBodyEndsItsConnection` now catches that. One without the close in `endStream` still passes the package |
 | `TestOnlySaturatedGatewaysAreSparedTheirExcess` | Ten clients in place of one | An easier workload. It has been put back |
 | `TestHandlersBehaveAsUnderNetHTTP` | No refusal is excused, but cases that leave or half-close run alone | A stricter check on a **lighter workload** |

@@ -1,6 +1,6 @@
 # A witness that `recover` left out can still honour a token
 
-- **Found by:** a model reading the journal. It has not been run.
+- **Found by:** a model reading the journal.
 - **How it would show:** A replica stops cleanly, with a token from a witness. The witness is cut off, and the operator names it as dead in `recover`. The replica's disk is then
   put back to the stop, and reaches only the witness. The two are a majority of the group from before the recovery.
 - **Why the group cannot refuse:** In another history the third member is dead, nobody runs `recover`, and the replica returns late with its own disk. Both hold the same bytes and
