@@ -103,3 +103,17 @@ func TestProxiesDoNotAnnounceACloseWithAStream(t *testing.T) {
 		}
 	}
 }
+
+func TestProxiesNameTheClientAlikeOnNewAndReusedConnections(t *testing.T) {
+	t.Parallel()
+	needProxies(t)
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, r.Header["X-Forwarded-For"]) }))
+	defer gateway.Close()
+	client := &http.Client{Transport: new(http.Transport)}
+	defer client.CloseIdleConnections()
+	for _, url := range startProxies(t, gateway.URL, gateway.URL, gateway.URL) {
+		if first, second := send(client, http.MethodPost, url), send(client, http.MethodPost, url); first != second || !strings.HasPrefix(first.body, "[127.") {
+			t.Errorf("the gateway was told %v, and then %v", first, second)
+		}
+	}
+}
