@@ -113,7 +113,7 @@ func (s *scope) send(target route.Target, request []byte, room *buffer.Buffer, t
 		if errors.Is(err, outcome.ErrRefused) {
 			timed.Undelivered()
 		}
-		return nil, route.MachineOf(err), s.explain(err)
+		return nil, route.MachineOf(err), outcome.Timed(s.explain(err))
 	}
 	reply := room.B[size:]
 	if len(reply) < replyEndSize {

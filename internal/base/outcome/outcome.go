@@ -42,9 +42,11 @@ func Unknown(format string, args ...any) error {
 	return marked(ErrUnknown, fmt.Errorf(format, args...))
 }
 
-func marked(mark, cause error) error {
-	err := fmt.Errorf("%w: %w", mark, cause)
-	if errors.Is(cause, context.DeadlineExceeded) {
+func marked(mark, cause error) error { return Timed(fmt.Errorf("%w: %w", mark, cause)) }
+
+// Timed makes an error of the runtime's a timeout if a deadline caused it.
+func Timed(err error) error {
+	if errors.Is(err, context.DeadlineExceeded) {
 		return timeoutError{err}
 	}
 	return err
