@@ -8,3 +8,5 @@
   build starts or a record expires.
 - **Cost:** `shard add` of a forgotten store deploys the build again, and requests are refused until its cut.
 - **Test:** `TestAStoreThatIsTakenBackKeepsItsLongerExpiry`.
+- **Open:** In four later runs of the finder's script, the new version had begun to start before the seals were read. It was dropped with "deploy again", so
+  the script gave no verdict. A copy that deploys again found all 200 records.
