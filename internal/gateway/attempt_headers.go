@@ -2,14 +2,15 @@ package gateway
 
 import (
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 )
 
 // attemptHeaders describe how one attempt travelled, and not who sent it. Every other
 // header must be repeated. Those that name a site or an address are compared by site.go and address.go.
-// They are named one by one, never by a prefix, because the same products put identity under the same
-// prefixes: X-Forwarded-User, X-Forwarded-Client-Cert, Cf-Access-Jwt-Assertion, X-Amzn-Oidc-Data, X-Envoy-Peer-Metadata.
+// They are named one by one, never by a prefix or an ending, because a program may give any name to its
+// credential. Products too put identity under the same prefixes: X-Forwarded-User, Cf-Access-Jwt-Assertion, X-Amzn-Oidc-Data.
 var attemptHeaders = headerSet(
 	// The connection, the framing, and what caches add.
 	`Idempotency-Key Connection Proxy-Connection Keep-Alive Te Trailer Transfer-Encoding Content-Length Expect
@@ -46,30 +47,34 @@ var attemptHeaders = headerSet(
 	X-B3-Sampled X-B3-Flags Jaeger-Debug-Id Ot-Tracer-Sampled X-Ot-Span-Context X-Trace Grpc-Trace-Bin Grpc-Tags-Bin
 	X-Datadog-Parent-Id X-Datadog-Sampling-Priority X-Datadog-Origin X-Datadog-Tags Sentry-Trace Newrelic X-Newrelic-Id
 	X-Newrelic-Transaction X-Dynatrace X-Dtpc X-Instana-T X-Instana-S X-Instana-L Sw8 Sw8-X
-	X-Honeycomb-Trace Singularityheader X-Ms-Request-Root-Id`,
+	X-Honeycomb-Trace Singularityheader X-Ms-Request-Root-Id Uber-Trace-Id X-Amzn-Trace-Id X-Cloud-Trace-Context
+	X-Datadog-Trace-Id Elastic-Apm-Traceparent Ot-Tracer-Traceid Ot-Tracer-Spanid X-Client-Trace-Id Fly-Traceparent
+	Trace-Id X-Trace-Id Traceid X-Traceid Span-Id X-Span-Id Spanid X-Spanid`,
+	// The IDs that clients and proxies give to one attempt.
+	`Placewell-Request-Id Request-Id X-Request-Id Requestid X-Requestid Correlation-Id X-Correlation-Id Correlationid X-Correlationid
+	Client-Request-Id X-Ms-Client-Request-Id X-Ms-Correlation-Request-Id X-Ms-Request-Id X-Amz-Request-Id X-Amzn-Requestid
+	X-Vcap-Request-Id X-Kong-Request-Id Kong-Request-Id Fly-Request-Id X-Nf-Request-Id X-Railway-Request-Id`,
 	// The retry counters and deadlines of client libraries.
 	`Amz-Sdk-Invocation-Id Amz-Sdk-Request Amz-Sdk-Retry X-Goog-Api-Client X-Stainless-Timeout X-Stainless-Read-Timeout
 	X-Stripe-Client-Telemetry Grpc-Timeout Grpc-Accept-Encoding Connect-Timeout-Ms Connect-Accept-Encoding X-Server-Timeout
-	Request-Timeout X-Request-Timeout X-Request-Deadline`,
-)
-
-// A header is also about one attempt if its name ends in one of attemptEndings, as the
-// names of most in-house tracers and retry counters do, and has none of identityWords.
-var (
-	attemptEndings = strings.Fields(`Request-Id Requestid Correlation-Id Correlationid Trace-Id Traceid Span-Id Spanid
-		Trace-Context Traceparent Attempt Attempts Attempt-Count Attempt-Number Retry Retries Retry-Count Retry-Num Retry-Number`)
-	identityWords = strings.Fields(`Auth Access Account Caller Cert Cred Csrf Ident Jwt Key Login Pass Secret Session Sign Tenant Token User`)
+	Request-Timeout X-Request-Timeout X-Request-Deadline Retry-Attempt X-Retry-Attempt Retry-Count X-Retry-Count
+	X-Retry X-Attempt X-Attempt-Count X-Attempt-Number X-Envoy-Attempt-Count X-Envoy-Max-Retries X-Stainless-Retry-Count
+	Grpc-Previous-Rpc-Attempts X-Slack-Retry-Num`,
 )
 
 // baggageHeaders carry a caller's own pairs, such as its tenant, among those that tracers renew for each attempt.
 var baggageHeaders = strings.Fields(`Baggage Correlation-Context Jaeger-Baggage`)
 
-// tracerPrefix begins the name of each pair that is a tracer's.
-const tracerPrefix = "sentry-"
+// tracerPairs are the names of the latter.
+var tracerPairs = strings.Fields(`sentry-trace_id sentry-sampled sentry-sample_rate sentry-sample_rand sentry-transaction
+	sentry-replay_id sentry-release sentry-environment sentry-public_key sentry-org_id`)
 
 // attemptCookies are renewed by load balancers, bot filters and analytics as a
-// visit goes on. So are those whose names begin with "_ga_".
-var attemptCookies = strings.Fields(`AWSALB AWSALBCORS AWSALBTG AWSALBTGCORS __cf_bm __cflb _cfuvid _dd_s`)
+// visit goes on. So are those of Google Analytics, which are named after a measurement ID.
+var (
+	attemptCookies  = strings.Fields(`AWSALB AWSALBCORS AWSALBTG AWSALBTGCORS __cf_bm __cflb _cfuvid _dd_s`)
+	analyticsCookie = regexp.MustCompile(`^_ga_[0-9A-Z]+$`)
+)
 
 func headerSet(lists ...string) map[string]bool {
 	set := map[string]bool{}
@@ -80,17 +85,8 @@ func headerSet(lists ...string) map[string]bool {
 }
 
 // isAttemptHeader is given a canonical name.
-func isAttemptHeader(name string) bool {
-	endsName := func(ending string) bool {
-		before, ok := strings.CutSuffix(name, ending)
-		return ok && (before == "" || before[len(before)-1] == '-')
-	}
-	inName := func(word string) bool {
-		return strings.Contains(name, word) || strings.Contains(name, strings.ToLower(word))
-	}
-	return attemptHeaders[name] || slices.ContainsFunc(attemptEndings, endsName) && !slices.ContainsFunc(identityWords, inName)
-}
+func isAttemptHeader(name string) bool { return attemptHeaders[name] }
 
 func isAttemptCookie(name string) bool {
-	return slices.Contains(attemptCookies, name) || strings.HasPrefix(name, "_ga_")
+	return slices.Contains(attemptCookies, name) || analyticsCookie.MatchString(name)
 }

@@ -149,7 +149,7 @@ func (id *identity) appendCookies(parts, lines, without []string) []string {
 // appendBaggage adds the pairs that are not a tracer's. Libraries write them in any order.
 func appendBaggage(parts []string, name string, lines []string) []string {
 	for _, pair := range slices.Sorted(slices.Values(appendItems(nil, lines))) {
-		if pair != "" && !strings.HasPrefix(pair, tracerPrefix) {
+		if pairName, _, _ := strings.Cut(pair, "="); pair != "" && !slices.Contains(tracerPairs, pairName) {
 			parts = append(parts, name, pair)
 		}
 	}

@@ -90,7 +90,7 @@ func TestOnlyEqualHeadersGetAReplay(t *testing.T) {
 
 func TestAnHonestRetryIsReplayedHoweverItTravels(t *testing.T) {
 	vendors := strings.Fields(`b3 X-B3-TraceId X-B3-ParentSpanId uber-trace-id X-Amzn-Trace-Id X-Cloud-Trace-Context sentry-trace
-		x-datadog-trace-id x-datadog-parent-id elastic-apm-traceparent ot-tracer-spanid Request-Id X-Correlation-ID X-Acme-Trace-Id
+		x-datadog-trace-id x-datadog-parent-id elastic-apm-traceparent ot-tracer-spanid Request-Id X-Correlation-ID
 		x-ms-client-request-id CF-Ray CF-Connecting-IP X-Amz-Cf-Id Fastly-FF X-Azure-Ref X-Request-Start x-envoy-expected-rq-timeout-ms
 		amz-sdk-request X-Retry-Count X-Attempt`)
 	r := newRig(t, private)
@@ -239,4 +239,14 @@ func TestACallerOnSeveralLinesIsRejected(t *testing.T) {
 	r.expect(r.post("/only", "order", keyHeader, "k", "X-Tenant", "a, b"), 200, "done")
 	r.expect(r.post("/only", "order", keyHeader, "k", "X-Tenant", "a", "X-Tenant", "b"), 400, "refused", RetryableHeader, "false")
 	r.expectRuns(1)
+}
+
+func TestAnUnlistedHeaderTellsCallersApartWhateverItsName(t *testing.T) {
+	r := undeclaredRig(t, private)
+	prefixes := map[string]string{"Baggage": "sentry-user_id=", "Cookie": "_ga_session="}
+	for name := range strings.FieldsSeq(`X-Guest-Request-Id X-Acme-Trace-Id X-Exam-Attempt X-Order-Correlation-Id X-Guest-Retry Baggage Cookie`) {
+		r.expect(r.post("/only", "order", keyHeader, name, name, prefixes[name]+"ann"), 200, "done")
+		r.expectWithheld(r.post("/only", "order", keyHeader, name, name, prefixes[name]+"bob"), "credentials")
+		r.expectWithheld(r.post("/only", "order", keyHeader, name), "credentials")
+	}
 }
