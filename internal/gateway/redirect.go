@@ -40,16 +40,19 @@ type hop struct {
 func (id *identity) followChain(ctx context.Context, key kv.Key, mayClaim bool, timeout time.Duration) (hop, error) {
 	book, fingerprint := id.gateway.ledger, id.fingerprint()
 	var passed []ledger.Verdict
+	first := key
 	isRetry := false
 	for len(passed) < maxHops {
 		var h hop
 		id.laterHop = len(passed) > 0
 		var err error
-		switch {
-		case mayClaim:
-			h.attempt, h.verdict, err = id.claim(ctx, key, fingerprint, timeout)
-		default:
+		if !mayClaim || id.laterHop {
 			h.verdict, err = book.Look(ctx, key, fingerprint)
+		}
+		if mayClaim && err == nil && h.verdict.Standing == ledger.Free {
+			if err = book.Prolong(ctx, first, passed, timeout); err == nil {
+				h.attempt, h.verdict, err = id.claim(ctx, key, fingerprint, timeout)
+			}
 		}
 		found := h.verdict
 		switch {
@@ -132,7 +135,7 @@ func (id *identity) links(encoded []byte) []ledger.Digest {
 	if answer.Status != http.StatusTemporaryRedirect && answer.Status != http.StatusPermanentRedirect {
 		all = append(all, id.linkTo(method, target, noBody), id.linkTo(http.MethodGet, target, noBody))
 	}
-	if host := hostName(to.Host); mayMove(method) && host != hostName(id.r.Host) && host != "" {
+	if host := hostName(to.Host); mayMove(method) && answer.OnlyMoved() && host != hostName(id.r.Host) && host != "" {
 		all = append(all, id.linkAt(host, target))
 	}
 	if method != http.MethodGet {

@@ -128,7 +128,7 @@ func TestOnlyARepeatableMethodFollowsARedirectToItsCanonicalHost(t *testing.T) {
 func TestTwoHostsThatRedirectToEachOtherEachRunOnce(t *testing.T) {
 	other := map[string]string{"a.example": "b.example", "b.example": "a.example"}
 	r := newRig(t, func(w http.ResponseWriter, r *http.Request) {
-		http.Redirect(w, r, "http://"+other[r.Host]+r.URL.Path, http.StatusTemporaryRedirect)
+		http.Redirect(w, r, "http://"+other[r.Host]+r.URL.Path, http.StatusPermanentRedirect)
 	})
 	for _, token := range []string{"old", "old", "new"} {
 		for _, host := range []string{"a.example", "b.example"} {

@@ -1,9 +1,13 @@
-# A keyed PUT that is redirected to another host runs again (open)
+# A keyed PUT that was redirected to another host ran again
 
-The manual admits it, as a model that read it noted. A handler that does its work and then redirects a `PUT` or `DELETE` to its own path at another
-host runs once more there.
+- **Found by:** a model that read the manual, which admitted it.
+- **How it showed:** A handler did its work, and then redirected a `PUT` or `DELETE` to its own path at another host. It ran once more there. `curl -L -X PUT` repeats its method even after 303.
+- **Cause:** The gateway took every such redirect for one [to the canonical host](keyed-delete-loops-at-301.md), whose second run is the first to do any work.
+- **Fix:** The second run needs two things. The program must say, by 301 or 308, that the first host does not serve the URL. And its process must have seen no write, and no call that could hide one. It reports those in a trailer of the redirect, which the gateway drops.
+- **Cost:** A keyed request can no longer follow a 302 or 307 that changes only the host, nor a 301 or 308 that comes after a remote call. A program that was built with v0.7.0 sends no trailer, so only its status counts.
+- **Tests:** `TestAKeyedPutRunsOnceAcrossHosts` and `TestWorkBeforeAPermanentRedirectIsNotRepeatedAtTheOtherHost`. Both were seen to fail without the fix, and passed 20 times under load.
 
-The gateway cannot tell that from a handler that only redirects to its canonical host, whose second run is the first to do any work. No fix has been
-tried yet. One would have the program say which it is.
+## What the runtime cannot see
 
-Test: `TestAKeyedPutRunsOnceAcrossHosts`, as an expected failure.
+In one history, middleware answers 308 and does nothing. In the other, the handler writes to a database of its own and then answers 308, which tells the client to send the same request to the other host.
+The runtime sees the same bytes in both. Refusing both would bring back the endless redirect of the first, so it believes the status.

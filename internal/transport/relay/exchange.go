@@ -60,6 +60,7 @@ type Exchange struct {
 	body            *body // nil unless it is streamed
 	header          http.Header
 	streaming       atomic.Bool
+	acted           atomic.Bool
 	tunnel          *tunnel
 
 	// The handler's context ends once interrupted is set and inputOpen is not. So, as under
@@ -204,12 +205,20 @@ func (x *Exchange) finish(result Result, reply []byte) []byte {
 	if x.headSize == 0 {
 		reply = appendHead(reply, 0, nil)
 	}
-	trailer := x.trailer()
+	return (&Answer{Trailer: x.addOwn(x.trailer()), Body: x.pending.B[x.headSize:]}).appendTail(reply)
+}
+
+// addOwn adds the trailers that are for the gateway to the handler's, which may be nil.
+func (x *Exchange) addOwn(trailer http.Header) http.Header {
+	acted := isPermanentRedirect(x.status) && x.acted.Load()
+	if trailer == nil && (acted || x.Took > 0) {
+		trailer = http.Header{}
+	}
 	if x.Took > 0 {
-		if trailer == nil {
-			trailer = http.Header{}
-		}
 		trailer[TookTrailer] = []string{x.Took.String()}
 	}
-	return (&Answer{Trailer: trailer, Body: x.pending.B[x.headSize:]}).appendTail(reply)
+	if acted {
+		trailer[actedTrailer] = []string{"true"}
+	}
+	return trailer
 }
