@@ -48,6 +48,7 @@ type job struct {
 	seen    *kv.InstantClock // its server's
 	relay   bool             // its client listens for a follower's word
 	relayed bool             // a follower has been given its receipt
+	mark    kv.Mark          // of the state that gave the answer, once that is durable
 	err     error            // of its batch, or the job's own refusal
 	// reads is set for a read, which goes through a batch of writes if it has met a lock.
 	reads     bool
@@ -81,6 +82,9 @@ func endAll(jobs []*job, err error) {
 			continue
 		}
 		j.stamp()
+		if j.request.Witnesses {
+			j.answer.Mark = j.mark
+		}
 		if j.postedTo != nil {
 			j.postedTo.endPosted(j)
 		}
@@ -168,7 +172,7 @@ func (s *server) runReads(ctx context.Context) {
 			err := s.viewRecords(ctx, requestsOf(jobs), func(v *shard.View) {
 				for _, j := range jobs {
 					if j.err = checkShard(j.ctx, v, j.request.Epoch); j.err == nil {
-						j.answer = v.Get(&j.request)
+						j.answer, j.mark = v.Get(&j.request), v.MarkForClients()
 					}
 				}
 			})
@@ -287,9 +291,10 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 		return left, false
 	}
 	giving, mark, hasShard := batch.Giving(), batch.Mark(), batch.Settings().Map != nil
+	forClients := batch.MarkForClients()
 	s.history.committing.Lock()
 	defer s.history.committing.Unlock()
-	commit(txn, changes, taken, func(relayed bool, err error) {
+	commit(txn, changes, forClients, taken, func(relayed bool, err error) {
 		cancel()
 		// The mark of stopped or empty rows would stop the right database, if the server is pointed back at that.
 		if err == nil && !stopped && hasShard {
@@ -302,11 +307,15 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 		s.written.add(taken, began, err)
 		for _, j := range taken {
 			j.relayed = relayed && j.hasReceipt()
+			if err == nil {
+				j.mark = forClients
+			}
 		}
 		endAll(taken, err)
 		s.report(err)
 		if err == nil {
 			s.resolver.add(ended)
+			s.history.hearing.forget(known.told)
 		}
 		if err == nil && giving {
 			s.wakeMover()

@@ -38,7 +38,7 @@ func TestDisksThatLackOnlyTheCommitsSinceTheLastReminderDoNotServe(t *testing.T)
 	// The servers stop before the managers have looked again.
 	restartTogether(servers, func(dir string) error { return errors.Join(os.RemoveAll(dir), os.Rename(dir+".old", dir)) })
 	c.remind(seen, servers...)
-	knownbug.Expect(t, "old-disks-lose-writes-unnoticed", checkNotAbsent(t, c.store(), anyKey))
+	c.wantStopBeforeAbsence(c.store(), anyKey)
 }
 
 // storeWithout returns a client that cannot reach one server.

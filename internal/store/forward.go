@@ -45,8 +45,8 @@ func (f *forwarder) offer(mux *rpc.Mux, ops ...uint16) {
 	}
 }
 
-// await is kv.OpAwait at the leader.
-func (f *forwarder) await(ctx context.Context, none struct{}) (d kv.Description, err error) {
+// await is kv.OpTestify at the leader.
+func (f *forwarder) await(ctx context.Context, told kv.Testimony) (d kv.Description, err error) {
 	if f.group == nil {
 		return d, errNoLeader
 	}
@@ -58,7 +58,7 @@ func (f *forwarder) await(ctx context.Context, none struct{}) (d kv.Description,
 	defer cancel()
 	conn, err := f.pool.GetFor(ctx, status.Leader, rpc.GroupOf(ctx))
 	if err == nil {
-		d, err = kv.OpAwait.Call(ctx, conn, none)
+		d, err = kv.OpTestify.Call(ctx, conn, told)
 	}
 	if err != nil {
 		return d, refusal(err)
@@ -83,7 +83,7 @@ func (f *forwarder) leader(ctx context.Context) *rpc.Conn {
 
 // inspect is kv.OpInspect at the leader.
 func (f *forwarder) inspect(ctx context.Context, none struct{}) (kv.Inspection, error) {
-	if _, err := f.await(ctx, none); err != nil {
+	if _, err := f.await(ctx, kv.Testimony{}); err != nil {
 		return kv.Inspection{}, err
 	}
 	return kv.OpInspect.Call(ctx, f.leader(ctx), none)

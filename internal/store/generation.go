@@ -20,12 +20,12 @@ func (s *server) viewRecords(ctx context.Context, requests []*kv.Request, read f
 	var refused error
 	known := s.history.evidence()
 	err := s.view(ctx, requests, func(v *shard.View) {
-		switch {
+		switch awaited := known.awaited(v); {
 		case v.Stopped():
 			refused = errStopped
-		case v.NeedsReminder(known.expected) && !known.covers(v.Settings().ID()):
-			refused = errUnreminded
-		case v.Unchecked(known.ownFor(v), known.Seen), v.Database() != s.history.database.Load():
+		case awaited != nil:
+			refused = awaited
+		case v.Unchecked(known.commitsFor(v)...), v.Database() != s.history.database.Load():
 			refused = errUnchecked
 		default:
 			read(v)

@@ -23,10 +23,11 @@ func (s *server) register(server *rpc.Server) {
 	for _, mux := range []*rpc.Mux{records, all} {
 		mux.Handle(kv.OpList, s.list)
 		mux.Handle(kv.OpTend, s.tend)
-		kv.OpAwait.Handle(mux, s.await)
+		kv.OpTestify.Handle(mux, s.await)
+		kv.OpSeen.Handle(mux, s.history.seen)
 		kv.OpDescribe.Handle(mux, s.describe)
 		kv.OpSubscribe.Handle(mux, s.relay.subscribe)
-		kv.Forwarded(kv.OpAwait).Handle(mux, s.forwarder.await)
+		kv.Forwarded(kv.OpTestify).Handle(mux, s.forwarder.await)
 		s.forwarder.offer(mux, kv.OpGet, kv.OpSwap, kv.OpList, kv.OpTend)
 	}
 	s.forwarder.offer(all, uint16(kv.OpSpaces), uint16(kv.OpConfigure), uint16(kv.OpReseal), uint16(kv.OpHold), uint16(kv.OpClaim))
@@ -97,18 +98,24 @@ func (s *server) operate(call rpc.Taken) bool {
 	return true
 }
 
-func (s *server) await(ctx context.Context, _ struct{}) (kv.Description, error) {
+func (s *server) await(ctx context.Context, told kv.Testimony) (kv.Description, error) {
+	s.history.hearing.take(told)
 	ctx, cancel := context.WithTimeout(ctx, awaitFor)
 	defer cancel()
 	d, err := s.engine.Await(ctx)
 	err = cmp.Or(err, s.history.fault())
 	d.Holder = new(kv.Holder)
+	var early error
 	if err == nil {
 		err = s.viewAnyShard(ctx, nil, func(v *shard.View) {
 			d.Time, d.Instant, d.Holder.Shard, d.Stopped = v.Date(), v.Instant(), v.Settings().ID(), v.Stopped()
+			d.Descends = v.NeedsReminder(false) && !v.Unchecked(told.Commits...)
+			if known := s.history.evidence(); known.hearing && v.NeedsReminder(known.expected) {
+				early = errHearing
+			}
 		})
 	}
-	if err != nil {
+	if err = cmp.Or(err, early); err != nil {
 		return d, outcome.Refused("not serving: %s", err.Error())
 	}
 	d.Stopwatch = kv.Stopwatch()

@@ -49,6 +49,7 @@ type history struct {
 	// rivalled is set while another server could serve the shard from another database. This one serves nothing meanwhile.
 	rivalled  atomic.Pointer[error]
 	reminders reminders
+	hearing   hearing
 	// present is the clock.Time at which the last batch began that was committed or had nothing to do, or 0.
 	present atomic.Int64
 }
@@ -201,8 +202,9 @@ func (h *history) check(b *shard.Batch, known evidence) error {
 		// The last commit was to a shard that this empty one has replaced. Its time still matters if a dump is being loaded.
 		h.last.Store(&kv.Mark{Time: known.own.Time})
 		h.reminders.expected.Store(false)
+		h.hearing.until.Store(0)
 	}
-	b.CheckHistory(append(called.commits, known.ownFor(b.View), known.Seen)...)
+	b.CheckHistory(append(called.commits, known.commitsFor(b.View)...)...)
 	if called.rival != "" && !b.Stopped() {
 		err := outcome.Refused("the shard's server %s uses another database than this one does", called.rival)
 		h.rivalled.Store(&err)
@@ -210,8 +212,8 @@ func (h *history) check(b *shard.Batch, known evidence) error {
 		return err
 	}
 	h.rivalled.Store(nil)
-	if b.NeedsReminder(known.expected) && !known.covers(id) {
-		return errUnreminded
+	if err := known.awaited(b.View); err != nil {
+		return err
 	}
 	if known.Lasting {
 		b.ExpectReminders()

@@ -13,7 +13,7 @@ func (j *job) receipt() kv.Receipt {
 	if j.postedTo != nil {
 		r = j.posting.Receipt(j.answer.Revision)
 	}
-	r.Instant = j.stamp()
+	r.Instant, r.Mark = j.stamp(), j.mark
 	return r
 }
 

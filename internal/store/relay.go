@@ -1,11 +1,13 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/store/engine"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/rpc"
@@ -24,7 +26,7 @@ func (j *job) hasReceipt() bool {
 }
 
 // commit commits a batch, with receipts for the jobs that may have one.
-func commit(txn engine.Txn, changes engine.Changes, jobs []*job, done func(relayed bool, err error)) {
+func commit(txn engine.Txn, changes engine.Changes, mark kv.Mark, jobs []*job, done func(relayed bool, err error)) {
 	relaying, ok := txn.(engine.RelayTxn)
 	if !ok {
 		txn.Commit(changes, func(err error) { done(false, err) })
@@ -33,10 +35,11 @@ func commit(txn engine.Txn, changes engine.Changes, jobs []*job, done func(relay
 	var receipts []byte
 	for i, j := range jobs {
 		if j.hasReceipt() {
+			receipt := j.receipt()
 			if receipts == nil {
-				receipts = make([]byte, 0, 24*(len(jobs)-i))
+				receipts, receipt.Mark = make([]byte, 0, 24*(len(jobs)-i+2)), mark
 			}
-			receipts = j.receipt().Append(receipts)
+			receipts = receipt.Append(receipts)
 		}
 	}
 	relaying.CommitAndRelay(changes, receipts, done)
@@ -53,8 +56,9 @@ type relay struct {
 
 type listener struct {
 	rpc.Notifier
-	receipts []byte // only run uses these two
+	receipts []byte // only run uses these three
 	count    int64
+	mark     kv.Mark // the last in receipts
 }
 
 func newRelay() *relay {
@@ -73,10 +77,15 @@ func (r *relay) take(receipts []byte) {
 // none of them, and drops what one has no room for.
 func (r *relay) run(ctx context.Context) {
 	var due []*listener
+	var mark kv.Mark
 	sort := func(receipt kv.Receipt) {
+		mark, receipt.Mark = cmp.Or(receipt.Mark, mark), kv.Mark{}
 		if l := r.listeners[receipt.Client]; l != nil {
 			if l.count++; l.count == 1 {
 				due = append(due, l)
+			}
+			if l.mark != mark && l.Release() >= release.Current {
+				l.mark, receipt.Mark = mark, mark
 			}
 			l.receipts = receipt.Append(l.receipts)
 		}
@@ -97,7 +106,7 @@ func (r *relay) run(ctx context.Context) {
 			if l.TryNotify(l.receipts) {
 				r.sent.Add(l.count)
 			}
-			l.receipts, l.count = l.receipts[:0], 0
+			l.receipts, l.count, l.mark = l.receipts[:0], 0, kv.Mark{}
 		}
 		due = slices.Delete(due, 0, len(due))
 	}

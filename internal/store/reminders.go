@@ -33,16 +33,19 @@ func (r *reminders) meet(peer rpc.Peer) {
 	}
 }
 
-// evidence is what a server knew before it read some rows. Those must descend from both marks.
+// evidence is what a server knew before it read some rows. Those must descend from all its marks.
 type evidence struct {
 	own kv.Mark
 	kv.Reminder
 	outdated bool
 	expected bool
+	// told is what clients have testified, and hearing is set while more of them may be on their way.
+	told    []kv.Mark
+	hearing bool
 }
 
 func (h *history) evidence() evidence {
-	e := evidence{own: h.latest(), expected: h.reminders.expected.Load()}
+	e := evidence{own: h.latest(), expected: h.reminders.expected.Load(), hearing: h.hearing.open(), told: h.hearing.commits()}
 	if r := h.reminders.latest.Load(); r != nil {
 		e.Reminder, e.outdated = *r, r == h.reminders.outdated.Load()
 	}
@@ -57,8 +60,27 @@ func (e evidence) ownFor(v *shard.View) kv.Mark {
 	return e.own
 }
 
-// covers reports whether the evidence has the managers' word on a shard.
-func (e evidence) covers(shard kv.ShardID) bool { return e.Seen.Shard == shard && !e.outdated }
+// commitsFor returns the commits from which some rows must descend.
+func (e evidence) commitsFor(v *shard.View) []kv.Mark {
+	commits := []kv.Mark{e.ownFor(v), e.Seen}
+	if v.NeedsReminder(e.expected) {
+		commits = append(commits, e.told...)
+	}
+	return commits
+}
+
+// awaited returns the refusal of a server that has yet to hear from some witness of the rows, or nil.
+func (e evidence) awaited(v *shard.View) error {
+	switch {
+	case !v.NeedsReminder(e.expected):
+		return nil
+	case e.Seen.Shard != v.Settings().ID() || e.outdated:
+		return errUnreminded
+	case e.hearing:
+		return errHearing
+	}
+	return nil
+}
 
 // remind serves kv.OpRemind.
 func (h *history) remind(_ context.Context, reminder kv.Reminder) (kv.Mark, error) {
@@ -70,6 +92,9 @@ func (h *history) remind(_ context.Context, reminder kv.Reminder) (kv.Mark, erro
 func (h *history) recall(context.Context, struct{}) (kv.Reminder, error) {
 	return h.evidence().Reminder, nil
 }
+
+// seen serves kv.OpSeen.
+func (h *history) seen(context.Context, struct{}) (kv.Mark, error) { return h.evidence().Seen, nil }
 
 // borrowReminder asks the shard's other servers for theirs, in case the leading manager cannot reach this one.
 func (s *server) borrowReminder(ctx context.Context, of kv.Settings) {

@@ -19,6 +19,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/base/metrics"
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/store/engine"
@@ -166,6 +167,7 @@ func usedPostgres(dir string) bool {
 func (s *server) serve(ctx context.Context, listener *rpc.Server, socket net.Listener) (err error) {
 	work, stop := context.WithCancel(context.WithoutCancel(ctx))
 	s.working = work
+	s.history.hearing.until.Store(int64(clock.Now().Add(kv.TestifyWithin)))
 	var loops, others sync.WaitGroup
 	loops.Go(func() { s.runWrites(work) })
 	for range readers {
@@ -177,6 +179,7 @@ func (s *server) serve(ctx context.Context, listener *rpc.Server, socket net.Lis
 	others.Go(func() { s.relay.run(work) })
 	others.Go(func() { s.runBackups(work) })
 	others.Go(func() { s.runHandOvers(work) })
+	others.Go(func() { s.shortenHearing(work) })
 	broken := make(chan error, 1)
 	others.Go(func() { broken <- listener.Serve(socket) })
 	select {

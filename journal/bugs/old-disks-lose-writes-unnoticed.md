@@ -9,13 +9,17 @@
 - **The same on PostgreSQL:** A database that went back was served if the only witness stayed silent for 2 s. A server whose roll call is not fully answered now waits for a later reminder.
 - **Cost:** A shard whose servers have all restarted waits for the managers to have a leader. Each change of a shard's leader commits one row of up to 5 KiB, and the managers log
   one entry a second while any shard commits. The rows and the managers' state need format 4.
-- **What cannot be noticed:** Take a shard whose disks are copied at 0 ms, just after the managers have asked, and whose servers all die at 100 ms. In one history it commits nothing
-  in between, and returns with its own disks. In the other it confirms a write, and returns with the copies. Every server and manager holds the same bytes in both, and the first is an
-  ordinary power cut, after which the shard must serve. The same holds for a database and its only witness, and for any span if the managers' disks go back as well and every store server restarts. One that runs on gives its last reminder to their next leader.
-- **Weighed, and not built:** The client that was given the confirmation does know better. But its answer names no commit, the instant in it may be that of a batch which rightly
-  never committed, and another client may reach the shard first. Logging each commit with the managers before it is confirmed would put them on every write's path.
+- **The last second:** The managers hear of a commit only after its client, so disks that lacked only the latest commits still served. Each answer and receipt now names
+  its commit, and a client shows the latest when it asks a server to serve. It looks for the shard as soon as its connection ends. A host that loses power closes
+  no connection, so a quiet client also calls four times a second until the managers have that commit. A server waits 2 s after its start for these witnesses.
+- **Its cost:** About 25 bytes in each answer and each message of receipts, about two small calls after a client's last operation on a shard, and 2 s after a whole shard or a PostgreSQL server has started.
+- **What cannot be noticed:** Take a shard whose disks are copied at 0 ms, just after the managers have asked, and whose servers and clients all die at 100 ms. In one history it commits nothing
+  in between, and returns with its own disks. In the other it confirms a write, and returns with the copies. Every survivor holds the same bytes in both, and the first is an
+  ordinary power cut, after which the shard must serve. A client that is paused or cut off looks just like a dead one, so the shard serves until that client returns, and stops then.
+  The shard cannot wait for it by name, since it may have started after the copy.
+- **Weighed, and not built:** The instant in an answer cannot stand for its commit, since it may be that of a batch which rightly never committed.
+  Logging each commit with the managers before it is confirmed would put them on every write's path.
 - **A wrong turn:** The first draft stored why a shard had stopped in a new flag, which a server of v0.7.0 beside it could not have read.
 - **Tests:** `TestAShardWithOldDisksNeverServes`, `TestEveryLaterLeaderKnowsWhatAShardHasLost`, `TestALeaderThatTheManagersCannotReachIsRemindedByAFollower` and
   `TestTheManagersSpeakForAServerThatIsSilentWhenItsDatabaseGoesBack`. `TestAServerThatLooksReplacedKeepsTheOnlyCopy` relied on the old disks serving, and now accepts the loss first.
-
-`TestDisksThatLackOnlyTheCommitsSinceTheLastReminderDoNotServe` shows what stays open, as an expected failure.
+  The last second has `TestDisksThatLackOnlyTheCommitsSinceTheLastReminderDoNotServe` and the tests in `internal/store/testimony_test.go`.

@@ -42,6 +42,7 @@ type link struct {
 	relays      listener
 	places      chan struct{} // holds a value for each more operation that may be sent
 	history     history
+	witness     witness
 
 	// watching is set while timer runs, and repliesBefore counts the replies before it began.
 	watching               atomic.Bool

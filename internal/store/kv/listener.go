@@ -121,15 +121,15 @@ func (c *Client) receiveReceipts(notice []byte) {
 	links := c.routes.Load().links
 	_ = ReadReceipts(notice, func(r Receipt) { // The leader's reply stands in for one that is malformed.
 		if shard := (r.Client ^ links[0].incarnation) >> shardShift; shard < uint64(len(links)) {
-			links[shard].relays.receive(r)
+			if l := links[shard]; r.Client == l.incarnation {
+				l.noteCommit(r.Mark)
+				l.relays.receive(r)
+			}
 		}
 	})
 }
 
 func (l *listener) receive(r Receipt) {
-	if r.Client != l.incarnation {
-		return
-	}
 	l.client.Witness(r.Instant)
 	if r.Sequence&postedBit != 0 {
 		l.client.inbox.Deliver(r)

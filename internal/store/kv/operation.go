@@ -146,13 +146,14 @@ func (o *operation) send(p *path) (answer Answer, err error) {
 	}
 	o.LandBy = p.landBy(o.Lease)
 	o.Waits = o.blocked && o.Try == 0 // A write in doubt keeps its ticket, and so holds up the client's later writes.
-	o.Instant = o.client.instantFor(p)
+	o.Instant, o.Witnesses = o.client.instantFor(p), p.description.Stopwatch != 0
 	if first := o.deadline.IsZero(); first && o.ticketed && p.via == 0 && l.relays.offered.Load() {
 		answer, err = l.relays.swap(&o.attempts, p, &o.Request, p.conn.Probe())
 	} else {
 		answer, err = exchange(o.ctx, p, o.op, len(o.Value), o.encode)
 	}
 	o.client.Witness(answer.Instant)
+	l.noteCommit(answer.Mark)
 	switch {
 	case err != nil && o.ticketed && !errors.Is(err, outcome.ErrRefused):
 		o.Try++

@@ -60,6 +60,8 @@ type Description struct {
 	Stopwatch uint64 `cbor:",omitempty"`
 	// Instant, in the reply to OpAwait, is the shard's.
 	Instant Instant `cbor:",omitempty"`
+	// Descends, in the reply to OpTestify, means that the rows have every commit in the Testimony.
+	Descends bool `cbor:",omitempty"`
 }
 
 // Founding lists the servers that a new shard is meant to have. Empty ones that were started with others refuse it.
@@ -131,6 +133,8 @@ type Request struct {
 	// A request that meets a lock is Blocked at once, unless it Waits for a while first. One
 	// with no Instant waits and is then refused, since a client of v0.6.0 knows no such status.
 	Waits bool
+	// Witnesses asks for a Mark in the answer. A server of release.Previous refuses it.
+	Witnesses bool
 }
 
 // WaitsInShard reports whether r waits for a lock that it meets.
@@ -168,6 +172,8 @@ type Answer struct {
 	Record
 	// Instant is at least that of the state which gave the answer.
 	Instant Instant
+	// Mark, if set, is that of a durable state which gave the answer; see Testimony.
+	Mark Mark
 	// Map comes with Elsewhere if the shard's is newer than the client's.
 	Map *Map
 	// Waited is how long an operation took that met a lock. The client sets it, even beside an error.
@@ -178,7 +184,7 @@ type Answer struct {
 func (r *Request) Append(buf []byte) []byte {
 	buf = field.AppendBytes(field.AppendBytes(buf, r.Key.Space), r.Key.Name)
 	buf = field.AppendUints(buf, r.Epoch, r.Client, r.Sequence, r.Sequence-r.Settled, r.Try,
-		field.Flags(r.Always, r.Delete, r.Queue, r.Guess, r.Waits, r.Step != nil), r.If, r.Version)
+		field.Flags(r.Always, r.Delete, r.Queue, r.Guess, r.Waits, r.Step != nil, r.Witnesses), r.If, r.Version)
 	buf = field.AppendBytes(r.Expiry.append(buf), r.Value)
 	if r.Step != nil {
 		buf = r.Step.append(buf)
@@ -202,7 +208,7 @@ func (r *Request) Parse(b []byte) (err error) {
 	r.Epoch, r.Client, r.Sequence = in.Uint(), in.Uint(), in.Uint()
 	r.Settled, r.Try = r.Sequence-min(r.Sequence, uint64(in.Int(MaxUnsettled))), in.Uint()
 	var hasStep bool
-	in.Flags(&r.Always, &r.Delete, &r.Queue, &r.Guess, &r.Waits, &hasStep)
+	in.Flags(&r.Always, &r.Delete, &r.Queue, &r.Guess, &r.Waits, &hasStep, &r.Witnesses)
 	r.If, r.Version, r.Expiry, r.Value = in.Uint(), in.Uint(), readExpiry(&in), in.Bytes()
 	r.Holder, r.Issued, r.Work, r.LandBy, r.Step = 0, 0, 0, 0, nil
 	if hasStep {
@@ -221,9 +227,16 @@ func (r *Request) Parse(b []byte) (err error) {
 	return cmp.Or(err, in.End(), r.Validate())
 }
 
+// markedAnswer is the bit of an answer's status which says that a Mark follows the record.
+const markedAnswer = 1 << 7
+
 // Append appends the encoding of a.
 func (a *Answer) Append(buf []byte) []byte {
-	buf = a.append(a.Instant.appendAfter(buf, uint64(a.Status), timedAnswer))
+	if a.Mark.Clock == 0 {
+		buf = a.append(a.Instant.appendAfter(buf, uint64(a.Status), timedAnswer))
+	} else {
+		buf = a.Mark.append(a.append(a.Instant.appendAfter(buf, uint64(a.Status)|markedAnswer, timedAnswer)))
+	}
 	if a.Map != nil {
 		buf = a.Map.Append(buf)
 	}
@@ -234,10 +247,14 @@ func (a *Answer) Append(buf []byte) []byte {
 func (a *Answer) Parse(b []byte) (err error) {
 	in := field.Read(b)
 	status, instant := readTimed(&in, timedAnswer)
+	status, marked := status&^markedAnswer, status&markedAnswer != 0
 	if status > uint64(Overflow) {
 		return field.ErrMalformed
 	}
 	*a = Answer{Status: Status(status), Instant: instant, Record: readRecord(&in)}
+	if marked {
+		a.Mark = readMark(&in)
+	}
 	if in.More() {
 		a.Map, err = ReadMap(&in)
 	}

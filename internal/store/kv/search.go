@@ -124,13 +124,17 @@ func (s *search) await(rank int, address string, via uint16) {
 	for {
 		conn, err := s.client.pool.GetFor(s.ctx, address, uint64(s.id))
 		p := &path{conn: conn, server: address, via: via}
+		told := s.witness.testimony()
 		if err == nil {
-			p.description, err = callOn(s.ctx, p, OpAwait, struct{}{})
+			p.description, err = callOn(s.ctx, p, OpTestify, told)
 		}
 		if err == nil {
 			err = s.verify(p)
 		}
 		if err == nil {
+			if p.description.Descends {
+				s.witness.merge(told)
+			}
 			if p.description.Blank {
 				// An empty database proves nothing, so it stands for the shard only if every server has one.
 				if s.hopeful.Add(-1) > 0 {

@@ -17,8 +17,8 @@ import (
 // has been away, it also checks those of the other servers. Their silence proves nothing, since a
 // failover may take one of them down too. That one checks its last commit when it returns.
 //
-// The managers are a witness too, in case every server has gone back with the database. For an
-// embedded shard they are the only one. Its clock starts anew with each leader.
+// The managers and the shard's clients are witnesses too, in case every server has gone back with the database.
+// For an embedded shard they are the only ones. Its clock starts anew with each leader.
 
 const (
 	// startKey is the row with the kv.Mark at which the rows stood when each of their clocks ended, latest first.
@@ -101,6 +101,19 @@ func (v *View) shownMark() kv.Mark {
 		return kv.Mark{}
 	}
 	return v.last
+}
+
+// MarkForClients returns the mark of the rows for a kv.Testimony, or the zero one if they have nothing to lose.
+func (v *View) MarkForClients() kv.Mark { return v.forClients(v.last) }
+
+// MarkForClients is that of the rows once the batch has been committed.
+func (b *Batch) MarkForClients() kv.Mark { return b.forClients(b.Mark()) }
+
+func (v *View) forClients(mark kv.Mark) kv.Mark {
+	if !v.NeedsReminder(false) || !v.head.used {
+		return kv.Mark{}
+	}
+	return mark
 }
 
 // Unchecked reports whether a batch must check the rows before they are read. The commits were made before the view began.
