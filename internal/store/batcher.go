@@ -229,7 +229,7 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 	if batch.Settings().Map == nil {
 		present = 0 // So a new shard calls the roll, and its servers are connected before one must be answered in time.
 	}
-	wasStopped := batch.Stopped()
+	wasStopped, leased := batch.Stopped(), leaseNeeded(batch.View)
 	if err := s.history.check(batch, known); err != nil {
 		txn.Abort()
 		cancel()
@@ -302,6 +302,8 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 			s.history.present.Store(present)
 			if err = s.history.note(mark); err != nil {
 				s.log.Error("this server serves nothing until it can write its disk", "error", err)
+			} else if !s.history.tenure.allows(leased, 0) {
+				err = errLapsed
 			}
 		}
 		s.written.add(taken, began, err)

@@ -4,27 +4,13 @@ import (
 	"context"
 	"errors"
 	"os"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 )
-
-// checkNotAbsent gives an error if a record is said not to exist. A shard that refuses to say is right.
-func checkNotAbsent(t *testing.T, s kv.Store, confirmed kv.Key) error {
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-		if record, err := s.Get(ctx, confirmed); err == nil && record.Revision == 0 {
-			return errors.New("a confirmed record reads as absent")
-		} else if err == nil {
-			break
-		}
-	}
-	return nil
-}
 
 func TestDisksThatLackOnlyTheCommitsSinceTheLastReminderDoNotServe(t *testing.T) {
 	t.Parallel()
@@ -49,31 +35,95 @@ func (c *cluster) storeWithout(s *server) kv.Store {
 	return c.store()
 }
 
+// keepReminding is a leading manager that reaches some servers, and never learns of a later commit than seen.
+func (c *cluster) keepReminding(seen kv.Mark, servers ...*server) {
+	ctx := c.t.Context()
+	var calls sync.WaitGroup
+	seen.Shard = c.shards.ID(0)
+	reminder, umpire := kv.Reminder{Seen: seen, Lasting: true}, kv.NewUmpire(c.manager, context.Context.Err)
+	for _, s := range servers {
+		address := s.config.Address
+		calls.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+				if standing, err := c.manager.Remind(ctx, address, reminder); err == nil {
+					_ = umpire.Answer(ctx, address, standing.Bid, reminder)
+				}
+			}
+		})
+	}
+	c.t.Cleanup(calls.Wait)
+}
+
+func betweenServers(from, to string) bool {
+	return from != to && from != clientHost && to != clientHost
+}
+
+// confirms reports whether a client gets a write confirmed within some time.
+func confirms(t *testing.T, s kv.Store, within time.Duration) bool {
+	ctx, cancel := context.WithTimeout(t.Context(), within)
+	defer cancel()
+	_, won, _ := s.Swap(ctx, kv.Write{Key: anyKey, Always: true, Value: []byte("confirmed")})
+	return won
+}
+
+// wantNoService tries a client for longer than any lease would hold it up.
+func wantNoService(t *testing.T, s kv.Store) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*kv.DatabaseLeaseOver)
+	defer cancel()
+	if record, err := s.Get(ctx, anyKey); err == nil {
+		t.Errorf("a second database has answered with %+v", record)
+	}
+	if confirms(t, s, time.Second) {
+		t.Error("a second database has confirmed a write")
+	}
+}
+
 func TestServersThatAreCutApartDoNotServeTwoDatabases(t *testing.T) {
 	t.Parallel()
 	original, c := startPostgres(t), newCluster(t)
 	servers := c.addRemindedShard(2, original.URL(original.Address))
 	staying, moved := servers[0], servers[1]
-	seen := c.shownMark()
+	c.keepReminding(c.shownMark(), servers...)
 	moved.stop()
-	c.network.block(func(from, to string) bool { return from != to && from != clientHost && to != clientHost })
+	c.network.block(betweenServers)
+	served, other := c.storeWithout(moved), c.storeWithout(staying)
 	moved.restartOn(copyOf(t, original))
-	ofOriginal, ofCopy := c.storeWithout(moved), c.storeWithout(staying)
 
-	// The managers go on reminding, but have yet to see the write.
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	seen.Shard = c.shards.ID(0)
-	go func() {
-		for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
-			for _, s := range servers {
-				_, _ = c.manager.Remind(ctx, s.config.Address, kv.Reminder{Seen: seen, Lasting: true})
-			}
-		}
-	}()
-	must.Eventually(t, "the original confirms a write", func() bool {
-		_, won, _ := ofOriginal.Swap(ctx, kv.Write{Key: anyKey, Always: true, Value: []byte("confirmed")})
-		return won
+	// The copy lacks nothing yet, so either database may serve.
+	must.Eventually(t, "a database confirms a write", func() bool {
+		served, other = other, served
+		return confirms(t, served, time.Second)
 	})
-	knownbug.Expect(t, "postgres-servers-serve-two-copies", checkNotAbsent(t, ofCopy, anyKey))
+	wantNoService(t, other)
+}
+
+func TestAServerThatOnlyClientsReachStopsBeforeACopyServes(t *testing.T) {
+	t.Parallel()
+	original, c := startPostgres(t), newCluster(t)
+	servers := c.addRemindedShard(2, original.URL(original.Address))
+	staying, moved := servers[0], servers[1]
+	c.keepReminding(c.shownMark(), moved)
+	ofOriginal, ofCopy, copied := c.storeWithout(moved), c.storeWithout(staying), copyOf(t, original)
+	c.network.block(betweenServers)
+	moved.config.Dir = t.TempDir()
+	moved.restartOn(copied)
+	must.Eventually(t, "the copy serves, as after a failover", func() bool { return confirms(t, ofCopy, time.Second) })
+	wantNoService(t, ofOriginal)
+}
+
+func TestAPostgresShardOutlastsItsLeasesWithoutManagersOrWithoutAServer(t *testing.T) {
+	t.Parallel()
+	database, c := startPostgres(t), newCluster(t)
+	servers, client := c.addRemindedShard(2, database.URL(database.Address)), c.store()
+	outlast := func(what string) {
+		began := time.Now()
+		must.Eventually(t, what, func() bool { return time.Since(began) > kv.DatabaseLeaseOver && confirms(t, client, kv.RetryTimeout) })
+	}
+	outlast("the shard serves with no manager")
+	c.keepReminding(c.shownMark(), servers...)
+	servers[0].stop()
+	database.Crash()
+	must.Pass(t, database.Start())
+	outlast("one server serves the restarted database")
 }

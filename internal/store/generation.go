@@ -27,6 +27,8 @@ func (s *server) viewRecords(ctx context.Context, requests []*kv.Request, read f
 			refused = awaited
 		case v.Unchecked(known.commitsFor(v)...), v.Database() != s.history.database.Load():
 			refused = errUnchecked
+		case !s.history.tenure.allows(leaseNeeded(v), 0):
+			refused = errUnleased
 		default:
 			read(v)
 		}

@@ -112,6 +112,8 @@ func (s *server) await(ctx context.Context, told kv.Testimony) (kv.Description, 
 			d.Descends = v.NeedsReminder(false) && !v.Unchecked(told.Commits...)
 			if known := s.history.evidence(); known.hearing && v.NeedsReminder(known.expected) {
 				early = errHearing
+			} else if !s.history.tenure.allows(leaseNeeded(v), 0) {
+				early = errUnleased
 			}
 		})
 	}

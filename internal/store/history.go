@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -50,6 +49,7 @@ type history struct {
 	rivalled  atomic.Pointer[error]
 	reminders reminders
 	hearing   hearing
+	tenure    tenure
 	// present is the clock.Time at which the last batch began that was committed or had nothing to do, or 0.
 	present atomic.Int64
 }
@@ -58,7 +58,8 @@ type history struct {
 type roll struct {
 	database uint64
 	commits  []kv.Mark
-	rival    string // see kv.Client.Rival
+	// rival is a server that could serve the shard from another database.
+	rival string
 }
 
 // readClockFile returns the directory of the file, if the server keeps one, and what the file says.
@@ -189,11 +190,12 @@ func (h *history) check(b *shard.Batch, known evidence) error {
 	}
 	called := cmp.Or(h.roll, &roll{})
 	h.roll = nil
+	h.tenure.see(b.View)
 	switch {
 	case b.Err() != nil:
 		return nil // Finish reports it.
 	case called.database == b.Database():
-	case b.Roll(h.away() || h.database.Load() != b.Database()) != nil:
+	case b.Roll(h.away() || h.database.Load() != b.Database() || !h.tenure.allows(leaseNeeded(b.View), renewBefore)) != nil:
 		return errNeedsRoll
 	default:
 		called = &roll{}
@@ -214,6 +216,9 @@ func (h *history) check(b *shard.Batch, known evidence) error {
 	h.rivalled.Store(nil)
 	if err := known.awaited(b.View); err != nil {
 		return err
+	}
+	if !h.tenure.allows(leaseNeeded(b.View), 0) {
+		return errUnleased
 	}
 	if known.Lasting {
 		b.ExpectReminders()
@@ -242,13 +247,19 @@ func (s *server) callRoll(ctx context.Context, b *shard.Batch) {
 	id, servers, h := b.Settings().ID(), b.Roll(true), &s.history
 	ctx, cancel := context.WithTimeout(ctx, stallAfter)
 	defer cancel()
-	called, reminder := &roll{database: b.Database()}, h.reminders.latest.Load()
-	var asking sync.WaitGroup
-	asking.Go(func() { called.rival = s.peers.Rival(ctx, id, servers, called.database) })
-	called.commits = s.peers.CallRoll(ctx, id, servers)
-	asking.Wait()
-	if ctx.Err() != nil && slices.Contains(called.commits, kv.Mark{}) {
+	called, reminder, bid := &roll{database: b.Database()}, h.reminders.latest.Load(), h.tenure.ask()
+	whole := true
+	for i, answer := range s.peers.CallRoll(ctx, id, servers) {
+		called.commits, whole = append(called.commits, answer.Mark), whole && answer.Whole
+		if answer.Database != 0 && answer.Database != called.database {
+			called.rival = servers[i]
+		}
+	}
+	if !whole {
 		h.reminders.outdated.Store(reminder) // The managers must speak for the silent server.
+	} else if called.rival == "" && bid.Database == called.database {
+		h.reminders.outdated.Store(nil)
+		h.tenure.extend(bid)
 	}
 	h.roll = called
 }

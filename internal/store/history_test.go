@@ -20,7 +20,7 @@ import (
 func (c *cluster) awaitCommits(shard int) {
 	must.Eventually(c.t, "every server has committed", func() bool {
 		roll := c.manager.CallRoll(c.t.Context(), c.shards.ID(shard), c.shards.Shards[shard])
-		return !slices.ContainsFunc(roll, func(m kv.Mark) bool { return m.Clock == 0 })
+		return !slices.ContainsFunc(roll, func(a kv.RollAnswer) bool { return a.Clock == 0 })
 	})
 }
 

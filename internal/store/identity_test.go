@@ -197,7 +197,7 @@ func (c *cluster) wantRollCallOnlyFromFirstShard(s *server) {
 	must.Eventually(t, "its own shard hears it", func() bool { return c.manager.CallRoll(t.Context(), c.shards.ID(0), servers)[0].Clock != 0 })
 	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond) // A refusal is taken for silence, and so is waited out.
 	defer cancel()
-	if heard := c.manager.CallRoll(ctx, c.shards.ID(1), servers)[0]; heard != (kv.Mark{}) {
+	if heard := c.manager.CallRoll(ctx, c.shards.ID(1), servers)[0]; heard != (kv.RollAnswer{}) {
 		t.Errorf("another shard heard %+v, which its rows would lack", heard)
 	}
 }

@@ -69,12 +69,16 @@ func (s *server) inspect(ctx context.Context, _ struct{}) (found kv.Inspection, 
 		}
 		leader, members = status.Address, addresses(status.Members)
 	}
-	err = s.viewAnyShard(ctx, nil, func(v *shard.View) { found = v.Inspect() })
+	err = s.viewAnyShard(ctx, nil, func(v *shard.View) {
+		found = v.Inspect()
+		s.history.tenure.see(v)
+	})
 	if err == nil && found.Stopped {
 		s.reportStop(true)
 	}
 	if err != nil && ctx.Err() == nil {
 		s.history.present.Store(0) // The caller may be a server that now goes on with another database.
+		s.history.tenure.end()
 	}
 	if shipper := s.backups.current.Load(); shipper != nil {
 		found.Backup = shipper.state()

@@ -83,9 +83,13 @@ func (e evidence) awaited(v *shard.View) error {
 }
 
 // remind serves kv.OpRemind.
-func (h *history) remind(_ context.Context, reminder kv.Reminder) (kv.Mark, error) {
+func (h *history) remind(_ context.Context, reminder kv.Reminder) (standing kv.Standing, _ error) {
 	h.reminders.latest.Store(&reminder)
-	return h.latest(), nil
+	h.tenure.extend(reminder.Granted)
+	if standing.Mark = h.latest(); h.fault() == nil {
+		standing.Bid = h.tenure.askManagers()
+	}
+	return standing, nil
 }
 
 // recall serves kv.OpRecall.

@@ -99,7 +99,7 @@ func TestTheManagersSpeakForAServerThatIsSilentWhenItsDatabaseGoesBack(t *testin
 	database.Crash()
 
 	servers[1].restartOn(older)
-	c.wantRefusals(c.serving(servers[1:]), anyKey)
+	c.wantRefusals(servers[1], anyKey)
 	c.remind(seen, servers[1])
 	must.Eventually(t, "the shard has stopped", func() bool { return c.stopped(0) })
 }

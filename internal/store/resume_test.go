@@ -127,7 +127,7 @@ func TestARestoreNeedsNoRestartOfTheServersOfAnEmptiedDatabase(t *testing.T) {
 	c.useKeysToLose(time.Second)
 	must.Pass(t, database.Exec(lockShard+"TRUNCATE placewell_rows"))
 	must.Eventually(t, "every server has seen the shard empty", func() bool {
-		return !slices.ContainsFunc(c.manager.CallRoll(t.Context(), c.shards.ID(0), c.shards.Shards[0]), func(m kv.Mark) bool { return m.Clock != 0 })
+		return !slices.ContainsFunc(c.manager.CallRoll(t.Context(), c.shards.ID(0), c.shards.Shards[0]), func(a kv.RollAnswer) bool { return a.Clock != 0 })
 	})
 	must.Pass(t, admin.Restore(t.Context(), bytes.NewReader(backup.Bytes()), c.beginGeneration))
 	c.awaitCommits(0)

@@ -9,7 +9,12 @@
   every server too. They show a divided shard as that, and begin no generation while the servers differ, or while a server of a stopped shard is silent. Clients prefer a
   server whose database has not stopped, so one wrong connection string no longer takes the shard away.
 - **Cost:** A server that is down must be started or replaced before `shard resume`. While one is silent, each look at the shard takes 200 ms longer.
-- **What is left:** Two servers that cannot reach each other learn of each other's commits only through the managers' [reminders](old-disks-lose-writes-unnoticed.md), which take up to half a second.
-- **Tests:** `TestAServerDoesNotServeACopyWhileAnotherUsesTheOriginal` and `TestACopyIsNotResumedWhileAServerIsSilent`.
-
-`TestServersThatAreCutApartDoNotServeTwoDatabases` shows what stays open, as an expected failure.
+- **Servers that are cut apart:** These still served two databases until the managers' [reminders](old-disks-lose-writes-unnoticed.md) told one of the other's commits, and for good if
+  the managers reached only one. A server now needs a lease on its database, which it checks before a read and again before it confirms a commit. A roll call that every server answers gives one.
+  So does the leading manager, for one database at a time. A server asks it only once the leases have ended that its own earlier answers gave to others.
+- **A hole beside that:** A roll call asked again and again for a silent server's last commit, but only once for its database. A server now counts as heard only once it has given both.
+- **Its cost:** While a server is silent, a start of the database or a new leader of the managers pauses the shard for about 4 s, where a start took 2 s. A server that reaches neither the managers nor all its peers stops
+  serving. The leading manager makes one quorum round and one more call for each reminder of a PostgreSQL server.
+- **What no lease can tell:** A copy that takes over from a server which nobody reaches looks just like a failover. The writes that only that server confirmed are noticed when it, or one of its clients, reaches the others.
+- **Tests:** `TestAServerDoesNotServeACopyWhileAnotherUsesTheOriginal`, `TestACopyIsNotResumedWhileAServerIsSilent`, `TestServersThatAreCutApartDoNotServeTwoDatabases`,
+  `TestAServerThatOnlyClientsReachStopsBeforeACopyServes` and `TestAnUmpireLetsEveryLeaseEndBeforeItGrantsAnotherDatabase`.

@@ -23,6 +23,7 @@ func (k *Keeper) remindServers() {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	var busy sync.Map
+	umpire := kv.NewUmpire(k.client, k.leader.Confirm)
 	for recalled := false; k.ctx.Err() == nil; sleep.For(k.ctx, remindEvery) {
 		shards := k.shards.Load()
 		if shards == nil {
@@ -38,7 +39,7 @@ func (k *Keeper) remindServers() {
 				if _, called := busy.LoadOrStore(address, true); !called {
 					calls.Go(func() {
 						defer busy.Delete(address)
-						k.remind(address, reminder)
+						k.remind(address, reminder, umpire)
 					})
 				}
 			}
@@ -67,11 +68,16 @@ func (k *Keeper) reminderFor(shards *kv.Map, shard int) kv.Reminder {
 	return reminder
 }
 
-func (k *Keeper) remind(address string, reminder kv.Reminder) {
+func (k *Keeper) remind(address string, reminder kv.Reminder, umpire *kv.Umpire) {
 	ctx, cancel := context.WithTimeout(k.ctx, tellFor)
 	defer cancel()
 	// A server that does not answer is reported by the healer.
-	if commit, err := k.client.Remind(ctx, address, reminder); err == nil && k.progress.advance(commit) {
+	standing, err := k.client.Remind(ctx, address, reminder)
+	if err != nil {
+		return
+	}
+	if k.progress.advance(standing.Mark) {
 		k.work.Ring()
 	}
+	_ = umpire.Answer(ctx, address, standing.Bid, reminder) // The server bids again in the next round.
 }

@@ -28,16 +28,6 @@ func (c *Client) accounts(ctx context.Context, shard ShardID, servers []string) 
 	})
 }
 
-// Rival returns a server that could serve the shard from another database than the given one, or "".
-func (c *Client) Rival(ctx context.Context, shard ShardID, servers []string, database uint64) string {
-	for address, in := range c.accounts(ctx, shard, servers) {
-		if in.usesOtherThan(database) && !in.Stopped {
-			return address
-		}
-	}
-	return ""
-}
-
 // usesOtherThan is false for a server of v0.7.0, which does not name its database.
 func (in Inspection) usesOtherThan(database uint64) bool {
 	return in.Database != 0 && in.Database != database

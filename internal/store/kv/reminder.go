@@ -10,8 +10,8 @@ import (
 // back. The managers log how far each shard has come, and keep reminding its servers of that.
 
 var (
-	// OpRemind gives a server a Reminder, and returns the Mark of the server's own last commit.
-	OpRemind = rpc.Op[Reminder, Mark](200)
+	// OpRemind gives a server a Reminder.
+	OpRemind = rpc.Op[Reminder, Standing](200)
 	// OpRecall returns the last Reminder that a server was given, or the zero one.
 	OpRecall = rpc.Op[struct{}, Reminder](201)
 )
@@ -24,10 +24,19 @@ type Reminder struct {
 	Others []Mark `cbor:",omitempty"`
 	// Lasting means that every later leader of the managers sends reminders too, so the shard may wait for them.
 	Lasting bool
+	// Granted is a Bid that the server has made, if the Umpire has granted that.
+	Granted Bid `cbor:",omitzero"`
+}
+
+// A Standing is a server's reply to a Reminder.
+type Standing struct {
+	// Mark is that of the server's own last commit.
+	Mark
+	Bid Bid `cbor:",omitzero"`
 }
 
 // Remind calls OpRemind at one server.
-func (c *Client) Remind(ctx context.Context, address string, reminder Reminder) (Mark, error) {
+func (c *Client) Remind(ctx context.Context, address string, reminder Reminder) (Standing, error) {
 	return callServerWith(ctx, c, address, OpRemind, reminder)
 }
 

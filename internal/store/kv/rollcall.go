@@ -24,28 +24,51 @@ type Mark struct {
 	Time  time.Duration
 }
 
-// CallRoll returns the last commit of each server of a shard, or the zero Mark for one that has not answered when ctx ends.
-func (c *Client) CallRoll(ctx context.Context, shard ShardID, servers []string) []Mark {
-	marks, _ := fanout.All(servers, func(address string) (Mark, error) {
+// A RollAnswer is what one server has said in a roll call.
+type RollAnswer struct {
+	// Mark is that of its last commit.
+	Mark
+	// Database is the one from which it could serve the shard. It is 0 if there is none, or the server runs v0.7.0.
+	Database uint64
+	// Whole means that it has given both. It then needs a new lease to serve from any other database.
+	Whole bool
+}
+
+// CallRoll returns what each server of a shard has answered when ctx ends.
+func (c *Client) CallRoll(ctx context.Context, shard ShardID, servers []string) []RollAnswer {
+	answers, _ := fanout.All(servers, func(address string) (answer RollAnswer, _ error) {
 		for a := (attempts{ctx: ctx, closed: c.ctx}); ; {
-			if mark, err := c.lastCommit(ctx, shard, address); err == nil {
-				return mark, nil
-			} else if a.pause(err) != nil {
-				return Mark{}, err
+			if err := c.askForRoll(ctx, shard, address, &answer); err == nil || a.pause(err) != nil {
+				return answer, nil
 			}
 		}
 	})
-	return marks
+	return answers
 }
 
-func (c *Client) lastCommit(ctx context.Context, shard ShardID, address string) (Mark, error) {
+// askForRoll asks for the last commit first, since an inspection may wait for a database until ctx ends.
+// It asks again afterwards, which also proves that an inspection's error was the server's own, and not the connection's.
+func (c *Client) askForRoll(ctx context.Context, shard ShardID, address string, answer *RollAnswer) error {
 	conn, err := c.pool.GetFor(ctx, address, uint64(shard))
 	if err != nil {
-		return Mark{}, err
+		return err
 	}
-	mark, err := OpLastCommit.Call(ctx, conn, struct{}{})
-	if errors.Is(err, outcome.ErrRefused) && ctx.Err() == nil {
-		conn.Close() // The next one looks the name up again.
+	askLastCommit := func() error {
+		mark, err := OpLastCommit.Call(ctx, conn, struct{}{})
+		if err == nil {
+			answer.Mark = mark
+		} else if errors.Is(err, outcome.ErrRefused) && ctx.Err() == nil {
+			conn.Close() // The next one looks the name up again.
+		}
+		return err
 	}
-	return mark, err
+	if err := askLastCommit(); err != nil {
+		return err
+	}
+	if in, err := OpInspect.Call(ctx, conn, struct{}{}); err == nil && in.Settings.ID() == shard && !in.Stopped {
+		answer.Database = in.Database
+	}
+	err = askLastCommit()
+	answer.Whole = err == nil
+	return err
 }
