@@ -8,4 +8,4 @@
 
 **Cost.** If a function reads a record, and its goroutines then each `Get` and `Put` it in turn, the transaction fails even if each used the fresh value. So does one in which a goroutine reads and changes a record that another then replaces unread. They must use `Update`.
 
-**Test.** `TestAHandedValueOverwritesNoChange`. [One shape stays open](checking-read-hides-shared-value.md).
+**Test.** `TestAHandedValueOverwritesNoChange`. [One more shape was fixed later](checking-read-hides-shared-value.md).

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/placewelltest"
 	"github.com/placewell/placewell/state"
 )
@@ -27,10 +26,32 @@ func TestAHandedValueOverwritesNoChange(t *testing.T) {
 	})
 }
 
-func TestGoroutinesMayReadAndPutInTurn(t *testing.T) {
+// The runtime cannot tell these legs from those of the next test.
+func TestGoroutinesThatTakeTurnsAtARecordMustUpdateIt(t *testing.T) {
+	inEachLayout(t, func(t *testing.T, p *placewelltest.Program) {
+		turns := func(leg step) step { return inTurn(sideBySide(leg), sideBySide(inFar(leg)), sideBySide(leg), leg) }
+		wantLostChange(t, "Put", state.Atomically(p.Context(), turns(inTurn(getA, putA))))
+		wantError(t, state.Atomically(p.Context(), turns(inTurn(getA, addToA))), nil)
+		wantBalances(p.Context(), t, map[string]int{"a": 4})
+	})
+}
+
+func TestAnyReadMayBeHandedToAnyGoroutine(t *testing.T) {
 	inEachLayout(t, func(t *testing.T, p *placewelltest.Program) {
 		leg := inTurn(getA, putA)
-		wantError(t, state.Atomically(p.Context(), inTurn(sideBySide(leg), sideBySide(inFar(leg)), sideBySide(leg), leg)), nil)
+		for name, body := range map[string]step{
+			"the result of an Update":   inTurn(sideBySide(addToA), sideBySide(addToA), sideBySide(putA)),
+			"the first of two Updates":  inTurn(inFar(inTurn(addToA, addToA)), sideBySide(putA)),
+			"one worker runs both legs": inTurn(getA, sideBySide(inTurn(leg, leg))),
+			"both legs are in one call": inTurn(getA, inFar(inTurn(sideBySide(putA), sideBySide(putA)))),
+			"a call reads it for both":  inTurn(inNear(getA), nested(inFar(sideBySide(putA, putA)))),
+		} {
+			wantLostChange(t, name, state.Atomically(p.Context(), body))
+		}
+		wantBalances(p.Context(), t, map[string]int{"a": 0})
+		wantError(t, state.Atomically(p.Context(), inTurn(sideBySide(getA), leg, inFar(leg))), nil)
+		wantError(t, state.Atomically(p.Context(), sideBySide(inTurn(leg, inFar(leg)))), nil)
+		wantError(t, state.Atomically(p.Context(), inTurn(inFar(sideBySide(putA, putA)), getA)), nil)
 	})
 }
 
@@ -42,12 +63,7 @@ func TestAValueFromAnotherGoroutineOverwritesNoChange(t *testing.T) {
 			return err
 		}
 		leg := sideBySide(inTurn(getA, func(ctx context.Context) error { return accounts.Put(ctx, "a", balance+1) }))
-		err := state.Atomically(p.Context(), inTurn(sideBySide(fetch), leg, leg))
-		wantError(t, fetch(p.Context()), nil)
-		var wrong error
-		if err == nil && balance != 2 {
-			wrong = fmt.Errorf("two additions committed a balance of %d", balance)
-		}
-		knownbug.Expect(t, "checking-read-hides-shared-value", wrong)
+		wantLostChange(t, "two additions", state.Atomically(p.Context(), inTurn(sideBySide(fetch), leg, leg)))
+		wantBalances(p.Context(), t, map[string]int{"a": 0})
 	})
 }

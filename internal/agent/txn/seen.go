@@ -11,9 +11,9 @@ import (
 // overwriting each other. Each scope therefore lists what its goroutines have done to records, and when. A call counts as one
 // access by the goroutine that makes it, from its start to its return. So the verdict depends neither on the layout nor on a method's own goroutines.
 //
-// Invariant: no Put or Delete commits if another goroutine may have changed its record since a read on which it may rest.
-// That is its own goroutine's first read, since a later one does not show that the first was dropped, or a Get by the scope's
-// function, which may have handed it the value. For a goroutine that has not read the record, it is any Get in the scope.
+// Invariant: no Put or Delete commits if its record may have been read and then changed before it, unless one goroutine did all three.
+// The runtime cannot see where a value goes, so the write may rest on any read. The one exception is that the scope's own
+// function may replace its own change, whoever has read the record: nobody hands it work.
 
 var errLostChange = errors.New("the transaction wrote nothing, because a Put or Delete could have lost a change that another of its calls or goroutines " +
 	"made after the record was read; use Update for a record that they share")
@@ -28,12 +28,14 @@ const ownStrand strand = 0
 type usage uint8
 
 const (
-	// sawValue is by a Get or an edit, and gotValue only by a Get.
+	// sawValue is by a Get or an edit. GotValue is by a Get, or by a call that may have changed what it saw.
 	sawValue usage = 1 << iota
 	gotValue
 	// changedValue is by any write, and replacedValue only by a Put or Delete.
 	changedValue
 	replacedValue
+	// replacedChange is by a call in which a Put or Delete would have failed after an earlier read.
+	replacedChange
 )
 
 // An access is an operation on a record, or all that a call has done to it.
@@ -62,35 +64,48 @@ func (s *Scope) noteAccess(latest access) {
 	if latest.usage == 0 {
 		return
 	}
+	if latest.usage&replacedChange != 0 && slices.ContainsFunc(s.accesses, func(a access) bool { return a.precedes(&latest, sawValue) }) {
+		s.breakOff(errLostChange)
+	}
 	s.accesses = append(s.accesses, latest)
-	for _, other := range s.accesses {
-		if other.place == latest.place && other.by != latest.by && (s.mayLose(latest, other) || s.mayLose(other, latest)) {
-			s.breakOff(errLostChange)
-			return
+	last := len(s.accesses) - 1
+	for i := range last {
+		if s.accesses[i].place == latest.place {
+			s.checkPair(&s.accesses[last], &s.accesses[i])
+			s.checkPair(&s.accesses[i], &s.accesses[last])
 		}
 	}
 }
 
-// mayLose takes two strands' accesses to one record.
-func (s *Scope) mayLose(put, change access) bool {
-	if put.usage&replacedValue == 0 || change.usage&changedValue == 0 || put.end < change.start {
-		return false
+// checkPair takes two accesses to one record.
+func (s *Scope) checkPair(put, change *access) {
+	alone := put.by == change.by
+	if put.usage&replacedValue == 0 || change.usage&changedValue == 0 || put.end < change.start || alone && put.by == ownStrand {
+		return
 	}
-	precedes := func(read access, how usage) bool {
-		return read.place == put.place && read.usage&how != 0 && read.start <= put.start
+	put.usage |= replacedChange
+	for i := range s.accesses {
+		read, how := &s.accesses[i], sawValue
+		if read == change {
+			how = gotValue // An edit gives its result.
+		}
+		if read.precedes(put, how) && (read == change || read.start < change.end) && (!alone || read.by != put.by) {
+			s.breakOff(errLostChange)
+		}
 	}
-	ownRead := func(a access) bool { return a.by == put.by && precedes(a, sawValue) }
-	hasRead := slices.ContainsFunc(s.accesses, ownRead)
-	return slices.ContainsFunc(s.accesses, func(a access) bool {
-		handed := precedes(a, gotValue) && (a.by == ownStrand || !hasRead)
-		return (ownRead(a) || handed) && a.start < change.end
-	})
+}
+
+func (read *access) precedes(put *access, how usage) bool {
+	return read.place == put.place && read.usage&how != 0 && read.start <= put.start
 }
 
 // usages returns what the scope has done to each of the branch's keys.
 func (s *Scope) usages() []usage {
 	all := make([]usage, len(s.keys))
 	for _, a := range s.accesses {
+		if all[a.place]&sawValue != 0 && a.usage&changedValue != 0 {
+			all[a.place] |= gotValue
+		}
 		all[a.place] |= a.usage
 	}
 	return all

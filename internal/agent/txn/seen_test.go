@@ -112,7 +112,12 @@ func TestAWriteMayReplaceOnlyTheChangesOfItsOwnGoroutine(t *testing.T) {
 					wantLostChange(t, fmt.Sprint("gathered ", c, w), state.Atomically(p.Context(), inTurn(addToA, nested(inTurn(sideBySide(getA), sideBySide(inTurn(getA, change)), write)))))
 					wantError(t, state.Atomically(p.Context(), inTurn(read, change, write)), nil)
 					wantError(t, state.Atomically(p.Context(), inTurn(read, inNear(sideBySide(change)), write)), nil)
-					wantError(t, state.Atomically(p.Context(), inTurn(sideBySide(change), sideBySide(inTurn(read, write)), addToA)), nil)
+					inTurns := state.Atomically(p.Context(), inTurn(sideBySide(change), sideBySide(inTurn(read, write)), addToA))
+					if readChanges, changeReads := r == 1 || r == 2, c != 1; readChanges && changeReads {
+						wantLostChange(t, fmt.Sprint("in turns ", r, c, w), inTurns)
+					} else {
+						wantError(t, inTurns, nil)
+					}
 				}
 			}
 		}
@@ -124,7 +129,8 @@ func TestUpdatesAndBlindWritesSideBySideCommit(t *testing.T) {
 		leg := inTurn(getA, addToA, addToA)
 		wantError(t, state.Atomically(p.Context(), sideBySide(leg, inNear(leg), inFar(leg))), nil)
 		wantBalances(p.Context(), t, map[string]int{"a": 6})
-		wantError(t, state.Atomically(p.Context(), inTurn(sideBySide(addToA, inFar(addToA), inNear(deleteA)), putA)), nil)
+		wantLostChange(t, "the Put may hold an Update's result", state.Atomically(p.Context(), inTurn(sideBySide(addToA, inFar(addToA), inNear(deleteA)), putA)))
+		wantError(t, state.Atomically(p.Context(), inTurn(sideBySide(putA, inFar(putA), inNear(deleteA)), sideBySide(inFar(addToA)), putA)), nil)
 		wantBalances(p.Context(), t, map[string]int{"a": 100})
 	})
 }
