@@ -21,7 +21,7 @@ var ErrTooLarge = txn.ErrTooLarge
 // that is made with body's ctx, also in the methods that it calls, wherever they run.
 // Transactions are strictly serializable. If body, or a goroutine that it starts, uses the outer ctx instead, it gets an error.
 // Any other goroutine that uses the outer ctx waits until body has returned, so body must not wait for that one.
-// Its write or call is then refused unless the transaction commits.
+// Its write or call is refused unless the transaction commits, however late it comes.
 //
 //	err := state.Atomically(ctx, func(ctx context.Context) error {
 //		if _, err := Debit.Call(ctx, payment); err != nil {

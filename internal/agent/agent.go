@@ -84,6 +84,8 @@ type Agent struct {
 	data kv.Store
 	// instants travel with each remote call and its reply, so that a restore keeps writes in their order.
 	instants kv.Clock
+	// transactions is indexed by module.
+	transactions []moduleTransactions
 	// samplers is indexed by route.
 	samplers []timing.Sampler
 	// serving is a second lease, which only background work needs.
@@ -127,7 +129,7 @@ func New(config Config) *Agent {
 	a := &Agent{
 		config: config, methods: make([]method, len(program.Bindings)), byID: make([]*method, len(decl.Declared())),
 		graph: traffic.New(&program.Description), assignments: map[assignment]*assignmentState{},
-		samplers: make([]timing.Sampler, len(program.Routes)),
+		samplers: make([]timing.Sampler, len(program.Routes)), transactions: make([]moduleTransactions, len(program.Modules)),
 	}
 	for i, b := range program.Bindings {
 		a.methods[i] = method{binding: b, name: b.Contract().Name, index: i, module: program.Description.Methods[i].Module}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/placewell/placewell/internal/agent/decl"
 	"github.com/placewell/placewell/internal/agent/travel"
+	"github.com/placewell/placewell/internal/agent/txn"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/transport/buffer"
 )
@@ -63,6 +64,10 @@ func Call[A, R any](ctx context.Context, m *decl.Method, arg A) (result R, err e
 // run runs a method in the replica that the call has entered.
 func run[A, R any](c *callState, f *frame, b *decl.Bound[A, R], arg A) (result R, err error) {
 	defer c.leave(&err)
+	if c.counted && txn.EverBody() {
+		f.function.Begin()
+		defer f.function.End()
+	}
 	if c.cleanup.txn != nil {
 		defer c.cleanup.txn.Occupy(f).Restore()
 	}
@@ -154,6 +159,10 @@ func (f *frame) panicked(what string, value any) error {
 
 // guard runs a function of the frame's module, and turns a panic into an error. Its error is safe to inspect.
 func (f *frame) guard(what string, run func() error) (err error) {
+	if !f.IsCurrent() {
+		f.function.Begin()
+		defer f.function.End()
+	}
 	defer func() {
 		if value := recover(); value != nil {
 			err = f.panicked(what, value)

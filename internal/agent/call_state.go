@@ -53,7 +53,7 @@ type callCleanup struct {
 	txn    *txn.Scope
 	// concerned is told of the call's error.
 	concerned *txn.Scope
-	// bodyLabels is set if a transaction's body makes the call, which may change them.
+	// bodyLabels is set if the caller's labels tell of a transaction's body, since the call may change them.
 	bodyLabels goroutine.Labels
 	// recursive is the scope of a call that is counted in a recursion.
 	recursive *scope
@@ -91,7 +91,7 @@ func (t *callCleanup) release(err *error) {
 // begin looks for a replica here, or else says why the call is not made.
 func (c *callState) begin(ctx context.Context, m *decl.Method) (err error) {
 	from, ok := ctx.(*frame)
-	if ok && !from.scope.metadata.traced() && !from.scope.timed.Open() && from.scope.txn == nil && !from.scope.request.bodies.NeedCheck() {
+	if ok && !from.scope.metadata.traced() && !from.scope.timed.Open() && from.scope.txn == nil && (!txn.EverBody() || !from.needsCheck()) {
 		c.scope = from.scope
 	} else if from, err = c.derive(ctx, m); err != nil {
 		return err
@@ -166,7 +166,7 @@ func (c *callState) derive(ctx context.Context, m *decl.Method) (*frame, error) 
 	if to := outer.agent.bound(m); to != nil && outer.timed.Open() {
 		c.cleanup.any, c.cleanup.timed = true, outer.timed.Child(to.module)
 	}
-	if err := c.enterTransaction(ctx); err != nil {
+	if err := c.enterTransaction(ctx, from); err != nil {
 		return nil, fmt.Errorf("calling %s: %w", m.Name, err)
 	}
 	inherited := done == from.Done()
@@ -216,13 +216,16 @@ func (c *callState) enter() *frame {
 	if c.apart || c.sampled {
 		return nil
 	}
-	if c.counted && txn.EverBody() { // Calls that run side by side must not be one txn.Owner.
+	var f *frame
+	if uint(site.Frame) < uint(len(s.frames)) { // as s.frame, without a look at the position
+		f = &s.frames[site.Frame]
+	} else {
+		f = s.frame(site.To, c.depth)
+	}
+	if txn.EverBody() && (c.counted || f.function.HasBodies()) { // A txn.Owner must not have the bodies of another call.
 		return &frame{scope: s, at: site.To, depth: c.depth}
 	}
-	if uint(site.Frame) < uint(len(s.frames)) { // as s.frame, without a look at the position
-		return &s.frames[site.Frame]
-	}
-	return s.frame(site.To, c.depth)
+	return f
 }
 
 // leave is deferred. It turns a method's panic into its error.

@@ -30,7 +30,11 @@ func (a *Agent) outside(parent context.Context, e *versionState, module int) *fr
 
 // Context returns a context, derived from parent, in which calls can be made and
 // tables used as if by the first module. It lasts as long as parent.
-func (a *Agent) Context(parent context.Context) context.Context { return a.unleased(parent, nil, 0) }
+func (a *Agent) Context(parent context.Context) context.Context {
+	f := a.unleased(parent, nil, 0)
+	f.function.Begin()
+	return f
+}
 
 // unleased is outside for a context that a lapse of the lease does not end, though
 // its calls are refused meanwhile.
@@ -78,6 +82,8 @@ func (a *Agent) open(ctx context.Context, module int, replica *host.Replica) err
 }
 
 func (a *Agent) close(module int, replica *host.Replica) {
+	a.transactions[module].closing.Begin()
+	defer a.transactions[module].closing.End()
 	err := a.unleased(context.Background(), nil, module).guard("Close", func() error {
 		switch value := replica.Value.(type) {
 		case io.Closer:

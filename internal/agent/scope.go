@@ -62,7 +62,6 @@ type request struct {
 	handler  *frame
 	exchange *relay.Exchange
 	failures failureLog
-	bodies   txn.OpenBodies
 }
 
 // SawUnknown implements outcome.Witness.
@@ -104,14 +103,15 @@ type scope struct {
 	toLease, toParent lifetime.Link
 }
 
-// frame is the context of a method or handler. It is immutable.
+// frame is the context of a method or handler. Only its function changes.
 type frame struct {
 	scope *scope
 	at    *traffic.Position
 	// depth is how many calls lie between it and its handler or task.
 	depth int
 	// meter is set if this run is sampled.
-	meter *traffic.Meter
+	meter    *traffic.Meter
+	function txn.Function
 }
 
 type frameKey struct{}
@@ -251,12 +251,6 @@ func (f *frame) Value(key any) any {
 	}
 	return nil
 }
-
-// OpenBodies implements txn.Owner.
-func (f *frame) OpenBodies() *txn.OpenBodies { return &f.scope.request.bodies }
-
-// ServesNoRequest implements txn.Owner.
-func (f *frame) ServesNoRequest() bool { return f.scope.request.workload == nil }
 
 // frameOf returns the frame that ctx was derived from, or nil.
 func frameOf(ctx context.Context) *frame {

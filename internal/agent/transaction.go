@@ -31,15 +31,18 @@ var (
 )
 
 // enterTransaction gives the call its part in the transaction of ctx, if that has one.
-func (c *callState) enterTransaction(ctx context.Context) (err error) {
+func (c *callState) enterTransaction(ctx context.Context, from *frame) (err error) {
 	if concerned := txn.Concerned(ctx); concerned != nil {
 		c.cleanup.any, c.cleanup.concerned = true, concerned
 	}
 	if err := txn.CheckContext(ctx, true); err != nil {
 		return err
 	}
-	if txn.InBody() {
+	inBody := txn.InBody()
+	if inBody || from.function.HasBodies() {
 		c.cleanup.any, c.cleanup.bodyLabels = true, goroutine.CurrentLabels()
+	}
+	if inBody {
 		txn.SuspendBody()
 	}
 	if caller := txn.Of(ctx); caller != nil {

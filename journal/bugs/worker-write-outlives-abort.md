@@ -11,12 +11,27 @@ that is neither its transaction's nor from `state.Outside`. Goroutines that it s
 
 **Test.** `TestAWorkersWriteOnTheOuterContextFollowsOnlyACommit`, `TestNoFunctionInATransactionCanUseTheContextOfOpen`, `TestOnlyAPoolsWorkerMayUseAnotherRequestsContext`.
 
-## What no rule can catch
+## Late workers, and workers with the context of open
 
-In each row the runtime sees the same steps, from the same goroutines, with the same contexts. `TestALateWorkerCannotWriteForAFailedBody` shows the first, and is expected to fail.
+The first fix left two ways open, since each looks just like a correct program. Both are now refused, and the correct program must say `state.Outside`.
+
+- A failed body stays with its outer context. Only a goroutine that is known to be past the failure may write with that: the caller of `Atomically`, the context's own function, and those that inherit their profiler label.
+- A module that has run a function in a transaction is refused the context of `open`, for reads too, since a commit would not check them.
+
+**Cost.** A flusher in such a module fails until it is given `state.Outside`, and it fails only from the module's first transaction on. Workers that share a job's context stay refused after one of them has failed.
+A frame has 8 more bytes.
+
+**Not taken.** Refusing the context of `open` in every module would break programs that have no transaction. Refusing a late worker after a commit would only ensure that its part is missing.
+Goroutines' numbers cannot say which was started after a failure, since each processor hands out its own batch.
+
+**Test.** `TestALateWorkerCannotWriteForAFailedBody` and `TestTheContextOfOpenIsRefusedOnceItsModuleIsInATransaction` were seen to fail. They and the rest of their file passed 20 runs with the race detector under load.
+
+## Where a transaction ends
+
+In each row the runtime sees the same steps, from the same goroutines, with the same contexts. The writer uses the context that the runtime gave to its own running function.
+To refuse that, the runtime would have to refuse every write that is in no transaction.
 
 | A correct program | The mistake |
 | --- | --- |
-| After `Atomically` has failed, the handler has a pool's worker record that with the request's context. | The body handed the worker a charge, and the pool got to it only after the failure. |
-| A module's flusher writes with the context of `open` while some transaction runs. | The body asked the flusher for that write. |
-| A pool starts a worker from whichever goroutine needs one, and the worker goes on to serve another request. | The body started a goroutine with another request's context. |
+| A job, a `Background` function or another handler writes with its own context. | A body left that write for it in a channel. |
+| A function writes after its `Atomically` has failed. | The body left a closure in a variable, and the function ran it. |

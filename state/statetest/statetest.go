@@ -123,7 +123,9 @@ func (s *Store) deploy(tables []Table, consent schema.Consent) *Version {
 	session := table.NewSession(table.Config{Store: s.memory, Version: number, Tables: append([]Table{}, tables...)})
 	session.SetPolicy(new(s.catalog.Policy(number)))
 	s.t.Cleanup(session.Close)
-	ctx := context.WithValue(s.t.Context(), txn.OwnerKey{}, new(txn.OpenBodies))
+	test := new(txn.Function)
+	test.Begin()
+	ctx := context.WithValue(s.t.Context(), txn.OwnerKey{}, test)
 	version := &Version{context.WithValue(ctx, table.SessionKey{}, session), session, slices.Clone(tables)}
 	s.versions = append(s.versions, version)
 	s.restartExpiry()

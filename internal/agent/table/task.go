@@ -111,6 +111,7 @@ func Consume(ctx context.Context, t *queue.Task, body func(context.Context) erro
 		return nil, nil
 	}
 	return Transact(ctx, func(ctx context.Context) error {
+		defer txn.Of(ctx).Occupy(ctx).Restore()
 		s, err := enterSession(ctx, true)
 		if err == nil {
 			deletion := kv.Rider{Kind: kv.StepSwap, Write: kv.Write{Key: t.Key(), If: t.Revision, Delete: true}}

@@ -22,10 +22,7 @@ func Atomically(ctx context.Context, body func(context.Context) error) error {
 
 // Transact is Atomically for the runtime's own use. The program never sees ctx, so that needs no guard.
 func Transact(ctx context.Context, body func(context.Context) error) error {
-	return startTransaction(ctx, func(ctx context.Context, scope *txn.Scope) error {
-		defer scope.Occupy(ctx).Restore()
-		return body(txn.With(ctx, scope))
-	})
+	return startTransaction(ctx, func(ctx context.Context, scope *txn.Scope) error { return body(txn.With(ctx, scope)) })
 }
 
 func startTransaction(ctx context.Context, work func(context.Context, *txn.Scope) error) error {

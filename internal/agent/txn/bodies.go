@@ -71,6 +71,9 @@ func (s *Scope) Occupy(ctx context.Context) goroutine.Labels {
 	s.mu.Lock()
 	s.goroutine, s.functionCtx = goroutine.Current(), ctx
 	s.mu.Unlock()
+	if owner, ok := ctx.Value(OwnerKey{}).(Owner); ok {
+		owner.NoteTransaction()
+	}
 	before := goroutine.CurrentLabels()
 	part{origin: origin{request: ctx.Value(outcome.WitnessKey{})}, scope: s}.mark(ctx)
 	return before
@@ -100,7 +103,22 @@ func CheckContext(ctx context.Context, mayWrite bool) error {
 	if p := bodies.Get(); p != nil && (p.hasOuter && p.isOuter(ctx) || p.isUnrelated(ctx)) {
 		return errOuterContext
 	}
-	return awaitBodies(ctx, mayWrite)
+	owner, ok := ctx.Value(OwnerKey{}).(Owner)
+	if !ok {
+		return nil
+	}
+	if s, isScope := ctx.Value(Key{}).(*Scope); isScope && s == nil {
+		if err := owner.CheckPlainStep(); err != nil {
+			return err
+		}
+	}
+	if err := awaitBodies(ctx, owner, mayWrite); err != nil {
+		return err
+	}
+	if missedFailure(ctx, owner) && mayWrite {
+		return errBodyFailed
+	}
+	return nil
 }
 
 // isUnrelated reports whether the calling goroutine works for p, and would miss its transaction with ctx.

@@ -2,7 +2,6 @@ package txn_test
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -23,26 +22,6 @@ func TestABodyCanWaitForAnEarlierGoroutine(t *testing.T) {
 		knownbug.Expect(t, "body-times-out-behind-earlier-goroutine", state.Atomically(outer, func(context.Context) error {
 			return <-hand(func() error { return getA(outer) })
 		}))
-	})
-}
-
-func TestALateWorkerCannotWriteForAFailedBody(t *testing.T) {
-	withAccounts(t, func(outer context.Context, t *testing.T) {
-		var result <-chan error
-		hand, failed := startWorker(), make(chan struct{})
-		wantError(t, state.Atomically(outer, func(context.Context) error {
-			result = hand(func() error {
-				<-failed
-				return putA(outer)
-			})
-			return errOwn
-		}), errOwn)
-		close(failed)
-		var wrong error
-		if <-result == nil {
-			wrong = errors.New("the write was made")
-		}
-		knownbug.Expect(t, "worker-write-outlives-abort", wrong)
 	})
 }
 

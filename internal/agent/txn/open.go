@@ -25,49 +25,9 @@ var (
 	errBodyTimedOut = fmt.Errorf("%w: the body of state.Atomically did not return in time, and work that uses its outer context was waiting for that; "+
 		"if the body waits for such work, give the work the body's context, or state.Outside", outcome.ErrAborted)
 	errStepTimedOut = outcome.Refused("%w", errBodyTimedOut)
-	errBodyFailed   = outcome.Refused("this work began while state.Atomically was running with the same context, and that has failed; " +
+	errBodyFailed   = outcome.Refused("state.Atomically has failed with the same context, and this work may have been meant for it; " +
 		"if the work is a part of it, give the work the body's context, and otherwise state.Outside")
 )
-
-// An Owner is one run of a handler, method or job. Only the steps of a body's own Owner wait for it, whatever the layout.
-type Owner interface {
-	OpenBodies() *OpenBodies
-	// ServesNoRequest reports whether it is an open function, whose context any work of its module can reach.
-	ServesNoRequest() bool
-}
-
-// OwnerKey is the context key of an Owner.
-type OwnerKey struct{}
-
-// OpenBodies lists the bodies whose Atomically has not returned, oldest first. Several owners may share one.
-type OpenBodies struct{ list atomic.Pointer[[]*openBody] }
-
-// OpenBodies makes o an Owner, for a context that has no other.
-func (o *OpenBodies) OpenBodies() *OpenBodies { return o }
-
-// ServesNoRequest implements Owner.
-func (*OpenBodies) ServesNoRequest() bool { return false }
-
-// NeedCheck reports false if CheckContext is sure to return nil at once.
-func (o *OpenBodies) NeedCheck() bool { return everBody.Load() && o.anyOrInBody() }
-
-func (o *OpenBodies) anyOrInBody() bool { return len(o.all()) > 0 || hasBody() }
-
-func (o *OpenBodies) all() []*openBody {
-	if list := o.list.Load(); list != nil {
-		return *list
-	}
-	return nil
-}
-
-func (o *OpenBodies) update(change func([]*openBody) []*openBody) {
-	for {
-		old := o.list.Load()
-		if o.list.CompareAndSwap(old, new(change(slices.Clone(o.all())))) {
-			return
-		}
-	}
-}
 
 type openBody struct {
 	origin
@@ -84,7 +44,8 @@ type openBody struct {
 
 func (s *Scope) open(owner Owner, from origin) *openBody {
 	b := &openBody{origin: from, owner: owner, scope: s, returned: make(chan struct{}), concluded: make(chan struct{})}
-	owner.OpenBodies().update(func(list []*openBody) []*openBody { return append(list, b) })
+	owner.NoteTransaction()
+	owner.Function().update(func(o *functionState) { o.open = append(slices.Clip(o.open), b) })
 	return b
 }
 
@@ -95,9 +56,10 @@ func (s *Scope) Conclude(succeeded bool) {
 		return
 	}
 	b.succeeded = succeeded
+	b.noteResult()
 	close(b.concluded)
-	b.owner.OpenBodies().update(func(list []*openBody) []*openBody {
-		return slices.DeleteFunc(list, func(other *openBody) bool { return other == b })
+	b.owner.Function().update(func(o *functionState) {
+		o.open = slices.DeleteFunc(slices.Clone(o.open), func(other *openBody) bool { return other == b })
 	})
 }
 
@@ -118,14 +80,10 @@ func (b *openBody) close(ctx context.Context) {
 }
 
 // awaitBodies returns once no body that is open now has ctx as an outer context. Later bodies cannot starve it.
-func awaitBodies(ctx context.Context, mayWrite bool) error {
-	owner, ok := ctx.Value(OwnerKey{}).(Owner)
-	if !ok {
-		return nil
-	}
+func awaitBodies(ctx context.Context, owner Owner, mayWrite bool) error {
 	var awaited []*openBody
-	for _, b := range owner.OpenBodies().all() {
-		if b.owner == owner && b.isOuter(ctx) {
+	for _, b := range owner.Function().current().open {
+		if b.isOuter(ctx) {
 			b.awaited.Store(true)
 			awaited = append(awaited, b)
 		}

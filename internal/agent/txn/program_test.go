@@ -35,7 +35,8 @@ var (
 type runner struct{}
 
 var modules = []placewell.Module{
-	placewell.Define("front", placewell.New[runner], placewell.Route("/atomic/{function}", (*runner).serve, placewell.Atomic())),
+	placewell.Define("front", placewell.New[runner], placewell.Route("/atomic/{function}", (*runner).serve, placewell.Atomic()),
+		placewell.Route("/plain/{function}", (*runner).serve)),
 	placewell.Define("near", placewell.New[runner], placewell.Bind(near, (*runner).run)),
 	placewell.Define("far", placewell.New[runner], placewell.Bind(far, (*runner).run)),
 }
@@ -62,6 +63,8 @@ func call(ctx context.Context, method placewell.Contract[int64, struct{}], funct
 }
 
 func pathOf(handler http.HandlerFunc) string { return fmt.Sprint("/atomic/", register(handler)) }
+
+func plainPathOf(handler http.HandlerFunc) string { return fmt.Sprint("/plain/", register(handler)) }
 
 func inEachLayout(t *testing.T, body func(*testing.T, *placewelltest.Program)) {
 	t.Parallel()

@@ -85,6 +85,8 @@ type Scope struct {
 	around *Scope
 	// body is set for a body whose context has an Owner. Only its own goroutine uses the field.
 	body *openBody
+	// bodyFailed is set once its body has failed, or one that its function has nested in it.
+	bodyFailed atomic.Bool
 	// running counts the operations that a caller is waiting for, and the open scopes just below.
 	running int
 	wrote   bool

@@ -1,0 +1,71 @@
+package agent
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/placewell/placewell/internal/agent/txn"
+	"github.com/placewell/placewell/internal/base/outcome"
+)
+
+// A frame is a txn.Owner. That of an open function outlasts the function, and any goroutine of the module may have it. Nothing shows
+// whether such a goroutine works for a transaction. So once the module has taken part in one, the program must say.
+
+var errContextOfOpen = outcome.Refused("this module takes part in transactions, and work with the context of its open function would miss them; " +
+	"if the work is a part of one, give the work the body's context, and otherwise state.Outside")
+
+// moduleTransactions is what decides whether a module may use the context of open.
+type moduleTransactions struct {
+	ever atomic.Bool
+	// closing is its Close, which has no other context.
+	closing txn.Function
+	logged  sync.Once
+}
+
+func (f *frame) moduleTransactions() *moduleTransactions {
+	return &f.scope.agent.transactions[f.at.Node.Module]
+}
+
+// openLife returns nil unless f is the frame of an open function.
+func (f *frame) openLife() *replicaLife {
+	if f.depth > 0 {
+		return nil
+	}
+	life, _ := f.scope.request.origin.(*replicaLife)
+	return life
+}
+
+// needsCheck reports false if txn.CheckContext is sure to return nil at once.
+func (f *frame) needsCheck() bool {
+	return f.function.HasBodies() || txn.InBody() || f.openLife() != nil
+}
+
+// Function implements txn.Owner.
+func (f *frame) Function() *txn.Function { return &f.function }
+
+// IsCurrent implements txn.Owner.
+func (f *frame) IsCurrent() bool {
+	r := f.scope.request
+	return f.function.IsCurrent() || r.owner.IsCurrent() && !r.over.Load()
+}
+
+// ServesNoRequest implements txn.Owner.
+func (f *frame) ServesNoRequest() bool { return f.scope.request.workload == nil }
+
+// NoteTransaction implements txn.Owner. One that begins with the context of open, or of a test, has that as its outer context instead.
+func (f *frame) NoteTransaction() {
+	if m := f.moduleTransactions(); !m.ever.Load() && (f.depth > 0 || !f.ServesNoRequest()) {
+		m.ever.Store(true)
+	}
+}
+
+// CheckPlainStep implements txn.Owner.
+func (f *frame) CheckPlainStep() error {
+	life, m := f.openLife(), f.moduleTransactions()
+	if life == nil || !life.opened.Load() || !m.ever.Load() || m.closing.IsCurrent() {
+		return nil
+	}
+	// Such a goroutine has no caller to return its error to.
+	m.logged.Do(func() { Logger(f).Error("work with the context of open is refused", "error", errContextOfOpen) })
+	return errContextOfOpen
+}
