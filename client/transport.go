@@ -6,7 +6,8 @@
 //	response, err := c.Post("https://api.example.com/orders", "application/json", order)
 //
 // A response is final. An error matches ErrRefused if nothing ran, ErrAborted if an Atomic route wrote nothing,
-// and otherwise ErrUnknown. Bodies are held in memory, so use a plain transport to stream uploads.
+// and otherwise ErrUnknown. An http.Client's own Timeout may replace that error, so treat one that matches
+// none of the three as unknown. Bodies are held in memory, so use a plain transport to stream uploads.
 package client
 
 import (
@@ -64,7 +65,8 @@ var (
 // Error is the error of a request that got no answer.
 type Error struct {
 	// Key is the request's idempotency key, if it had one. Sending the request again
-	// with it is safe, and "placewell lookup" says what became of it.
+	// with it is safe for as long as the key is kept (6 hours by default), and
+	// "placewell lookup" says what became of it.
 	Key string
 	// Err matches just one of ErrRefused, ErrAborted and ErrUnknown, and the last attempt's cause.
 	Err error
