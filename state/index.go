@@ -52,6 +52,12 @@ func SameSince(number uint64) IndexOption {
 	return func(o *table.IndexOptions) { o.SameSince = &number }
 }
 
+// StableMethods says that the marshalling methods of the index's fields read and write each value as they did in the last build.
+// Without it, each deploy fills the index again if a field is a string with such methods. Leave it out of a build that changes them.
+func StableMethods() IndexOption {
+	return func(o *table.IndexOptions) { o.StableMethods = true }
+}
+
 // List returns a page of up to limit records of a group, and the cursor of the next page. The first page
 // has the cursor "", and after the last one next is "". A page also ends once it has 4 MiB.
 //

@@ -29,6 +29,8 @@ type IndexOptions struct {
 	Order []Ordering
 	// SameSince, if set, takes the place of the table's Number in the definition.
 	SameSince *uint64
+	// StableMethods vouches for what no sample can show of the fields' marshalling methods.
+	StableMethods bool
 }
 
 // An Ordering is one field by which a group is sorted.
@@ -113,6 +115,9 @@ func (x *Index) define(group reflect.Type, options IndexOptions) (err error) {
 		return fmt.Errorf("a table may have %d indexes", maxIndexes)
 	default:
 		d.indexes, d.schema.Indexes = append(d.indexes, x), slices.Insert(d.schema.Indexes, place, x.name)
+	}
+	if !options.StableMethods && (x.group.changesUnseen() || slices.ContainsFunc(x.order, indexField.changesUnseen)) {
+		d.schema.Refilled = slices.Compact(slices.Sorted(slices.Values(append(d.schema.Refilled, x.name))))
 	}
 	return nil
 }

@@ -51,6 +51,13 @@ func spellingOf(t reflect.Type, sorts bool) spelling {
 	return respelled
 }
 
+// changesUnseen reports whether a build may give one of the field's values another spelling, and yet write all samples alike.
+// Those are an enum's numbers, and an array that marshals as its own bytes.
+func (f indexField) changesUnseen() bool {
+	zero := reflect.Zero(f.typ)
+	return f.spelling == respelled && !zero.CanInt() && !zero.CanUint() || f.spelling == verbatim && f.typ.Kind() == reflect.String
+}
+
 // marshalsVerbatim takes an addressable string or array of bytes, on which its methods need not work.
 func marshalsVerbatim(v reflect.Value) (bool, error) {
 	var own []byte

@@ -149,3 +149,38 @@ func TestAStringWhoseMethodsCheckItCanSort(t *testing.T) {
 		t.Errorf("got %v, %v", page, err)
 	}
 }
+
+// A stage is stored by the first of statusNames, and read by any.
+type stage string
+
+func (s stage) MarshalBinary() ([]byte, error) {
+	return []byte(map[stage]string{"paid": statusNames[0]}[s]), nil
+}
+
+func (s *stage) UnmarshalBinary(data []byte) error {
+	if slices.Contains(statusNames, string(data)) {
+		*s = "paid"
+	}
+	return nil
+}
+
+func TestAnIndexIsFilledAgainOnceAStringMayBeRespelled(t *testing.T) {
+	h := &harbour{t: t, store: memory.New()}
+	stable := []state.IndexOption{state.StableMethods()}
+	for i, build := range []struct {
+		writes   string
+		options  []state.IndexOption
+		refilled bool
+	}{{"settled", stable, false}, {"settled", stable, false}, {"paid", nil, true}, {"settled", stable, true}, {"settled", stable, false}} {
+		renumber(t, build.writes, "settled", "paid")
+		held := statetest.NewTable[cargo[stage]]("held")
+		byStage := state.NewIndex[stage](held, "Value", build.options...)
+		ctx := h.deploy(held)
+		if _, _, err := byStage.List(ctx, "paid", "", 1); errors.Is(err, state.ErrIndexIncomplete) != build.refilled {
+			t.Errorf("deploy %d: %v", i+1, err)
+		}
+		must.Pass(t, held.Put(ctx, rand.Text(), cargo[stage]{Value: "paid"}))
+		h.sweep()
+		expectListed(ctx, t, byStage, "paid", i+1)
+	}
+}

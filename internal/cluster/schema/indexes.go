@@ -25,6 +25,8 @@ type Epoch struct {
 	Stamp uint64
 	// Empty is set if it began with the table, and so needs no filling.
 	Empty bool `cbor:",omitempty"`
+	// Single is set if it is for one version, which has the index in Table.Refilled.
+	Single bool `cbor:",omitempty"`
 }
 
 // An IndexEpoch is one epoch of one index.
@@ -44,8 +46,8 @@ func (c *Catalog) epochs(version uint64, t Table, consent Consent) (epochs map[s
 	h, known := c.Histories[t.Name]
 	for _, index := range t.Indexes {
 		epoch, goesOn := h.Indexes[index]
-		if !goesOn || c.convertsBelow(t, numberOfIndex(index)) {
-			epoch = Epoch{Stamp: version + uint64(max(consent.At.UnixMicro(), 0)), Empty: !known && len(c.Held[t.Name]) == 0}
+		if single := slices.Contains(t.Refilled, index); !goesOn || single || epoch.Single || c.convertsBelow(t, numberOfIndex(index)) {
+			epoch = Epoch{Stamp: version + uint64(max(consent.At.UnixMicro(), 0)), Empty: !known && len(c.Held[t.Name]) == 0, Single: single}
 		}
 		put(&epochs, index, epoch)
 	}
