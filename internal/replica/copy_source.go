@@ -75,16 +75,13 @@ func (g *Group) sendSnapshot(e consensus.Envelope) {
 }
 
 func (g *Group) invite(e consensus.Envelope) error {
-	conn, err := g.dial(e.Address) // its own, so that heartbeats do not queue behind records
+	conn, err := g.dial(e.Address) // its own, so that heartbeats do not queue behind the copy
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
 	first, _ := g.log.Extent()
 	_, err = opInvite.Call(g.ctx, conn, invitation{g.config.Address, e.Append(nil), first})
-	if opInvite.LackedBy(err) {
-		return g.sendRecords(conn, e)
-	}
 	return err
 }
 

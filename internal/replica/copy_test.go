@@ -266,19 +266,6 @@ func TestADamagedTableIsNotCopied(t *testing.T) {
 	c.expect(c.keys)
 }
 
-func TestAMemberOfTheReleaseBeforeIsSentRecords(t *testing.T) {
-	t.Parallel()
-	c := newGroup(t, 3, nil)
-	c.write(0, longLog)
-	empty := c.others(c.leader())[0]
-	c.stop(empty)
-	empty.disk = vfs.NewCrashableMem()
-	c.configure = func(config *Config) { config.recordsOnly = true }
-	c.start(empty)
-	c.awaitTrust()
-	c.expect(longLog)
-}
-
 // A member's word that it has ended its copy may be lost, and it gives none for a copy that it did not need.
 func TestALeaderDropsTheCopyOfAMemberThatHasCaughtUp(t *testing.T) {
 	t.Parallel()

@@ -8,28 +8,9 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/outcome"
-	"github.com/placewell/placewell/internal/replica/consensus"
-	"github.com/placewell/placewell/internal/replica/frame"
 	"github.com/placewell/placewell/internal/replica/statedb"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
-
-// sendRecords streams the state to a member of v0.6.0, which cannot fetch files.
-func (g *Group) sendRecords(conn *rpc.Conn, e consensus.Envelope) error {
-	stream, err := opSnapshot.Open(g.ctx, conn, g.config.Address)
-	if err != nil {
-		return err
-	}
-	defer stream.Close()
-	if _, err := stream.Write(frame.Append(nil, 0, e.Append)); err != nil {
-		return err
-	}
-	if err := g.copyState(stream); err != nil {
-		return err
-	}
-	_, err = stream.Result()
-	return err
-}
 
 func (g *Group) copyState(w io.Writer) error {
 	if err := g.storeHeld(); err != nil {
@@ -88,18 +69,4 @@ func (t timeoutReader) Read(p []byte) (int, error) {
 	timer := time.AfterFunc(copyTimeout, func() { t.w.CloseWithError(errSilentSource) })
 	defer timer.Stop()
 	return t.r.Read(p)
-}
-
-// receiveRecords takes the state from a leader of v0.6.0. It returns once that is installed, or proves not to be needed.
-func (g *Group) receiveRecords(ctx context.Context, from string) (struct{}, error) {
-	r, release := g.incoming(ctx)
-	defer release()
-	e, _, err := readEnvelope(r, from, nil)
-	if err != nil {
-		return struct{}{}, err
-	}
-	return struct{}{}, g.stage(r, func(staged *statedb.Staged) error {
-		_, err := g.offer(e, staged.Checkpoint, func() error { return staged.Install(staged.Checkpoint) })
-		return err
-	})
 }

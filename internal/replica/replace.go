@@ -14,7 +14,7 @@ import (
 
 type replacement struct {
 	From, To    string
-	Incarnation uint64 `cbor:",omitempty"` // of the replica at To; v0.6.0 neither gives nor reads it
+	Incarnation uint64 `cbor:",omitempty"` // of the replica at To
 }
 
 // Replace moves a member's seat to an empty replica at another address, and

@@ -113,7 +113,7 @@ func TestASuccessorThatJoinsAnotherGroupDuringItsCopyGetsNoSeat(t *testing.T) {
 	c.members = []*member{c.empty, founder, third}
 	c.start(founder, third)
 	must.Pass(t, c.operator().on(c.ctx, founder.address, func(conn *rpc.Conn) error {
-		_, err := opFound.Call(c.ctx, conn, founding{})
+		_, err := opFound.Call(c.ctx, conn, founding{Members: c.operator().Members})
 		return err
 	}))
 	c.await("the other group to seat it", func() bool { return c.empty.status().Bootstrapped })

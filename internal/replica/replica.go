@@ -94,7 +94,6 @@ type Config struct {
 	Logger *slog.Logger // default slog.Default()
 	FS     vfs.FS       // default the operating system's
 
-	recordsOnly bool // for tests: it cannot fetch files, like v0.6.0
 	// Benchmarks override these defaults.
 	pipeline   int
 	roundEvery time.Duration

@@ -21,10 +21,7 @@ const (
 )
 
 // Between members. The request is the sender's address, and a stream follows.
-const (
-	opEnvelopes = rpc.Op[string, struct{}](1)
-	opSnapshot  = rpc.Op[string, struct{}](2) // only to and from v0.6.0
-)
+const opEnvelopes = rpc.Op[string, struct{}](1)
 
 // Between members, for a copy of the state.
 const (
@@ -52,10 +49,9 @@ type description struct {
 
 type founding struct {
 	// Anew lets the replica give up an unclaimed seat.
-	Anew    bool   `cbor:",omitempty"`
-	Restore bool   // a backup follows on the stream
-	First   []byte // a command to apply before any other
-	// Members is nil from an operator of v0.6.0, who means Config.Members.
+	Anew    bool     `cbor:",omitempty"`
+	Restore bool     // a backup follows on the stream
+	First   []byte   // a command to apply before any other
 	Members []string `cbor:",omitempty"`
 }
 
@@ -71,10 +67,7 @@ func (g *Group) serve() {
 		}
 		member := rpc.NewMux()
 		opEnvelopes.Handle(member, func(ctx context.Context, from string) (struct{}, error) { return g.receive(ctx, from, peer.Release) })
-		opSnapshot.Handle(member, g.receiveRecords)
-		if !g.config.recordsOnly {
-			opInvite.Handle(member, g.acceptInvitation)
-		}
+		opInvite.Handle(member, g.acceptInvitation)
 		opListCopy.Handle(member, g.listCopy)
 		opFetchFile.Handle(member, g.sendFile)
 		opEndCopy.Handle(member, g.endCopy)
@@ -118,9 +111,6 @@ func (g *Group) describe(context.Context, struct{}) (d description, err error) {
 func (g *Group) found(ctx context.Context, f founding) (struct{}, error) {
 	if len(f.First) > MaxCommand {
 		return struct{}{}, fmt.Errorf("the first command is over the limit of %d bytes", MaxCommand)
-	}
-	if f.Members == nil {
-		f.Members = g.config.Members
 	}
 	if err := checkSeat(g.config.Address, f.Members); err != nil {
 		return struct{}{}, err

@@ -17,7 +17,7 @@ const (
 	kindConfirm        // the second phase
 	kindConfirmed      // its answer
 	kindRelay          // Raft has an entry's term and index, and its proposal's Relay as Context
-	// These came after v0.6.0, which closes the link at one. See parting.go.
+	// These are for a clean stop; see parting.go.
 	kindLeave    // the sender stops, and wants a token: Raft has its members as Context
 	kindToken    // the answer: Raft has the token as Index
 	kindReturn   // the sender has started, and shows the token, likewise
@@ -33,10 +33,10 @@ const (
 	isFit               // it would make a good leader
 	isFull              // its disk is nearly full
 	isLeaderless
-	notRetired // always set, since v0.6.0 refuses an envelope without it
+	_ // v0.7.0 sets it, and nobody reads it
 )
 
-// The flags that carry verdicts on health. Members of v0.6.0 neither set nor read them.
+// The flags that carry verdicts on health.
 const (
 	isStalled peerFlags = 1 << 6 // as a leader it cannot commit, or as a follower it has a fault of its own
 	youLag    peerFlags = 1 << 7 // it leads, and the recipient does not keep up

@@ -54,7 +54,7 @@ type health struct {
 	committing   pursuit  // of a leader's commit index, after its log
 	leaderCommit Position // the last term in which a leader told it a commit index, and the highest such
 	// Until then, a follower that was sent a copy of the state cannot know how old that is. An
-	// append ends the doubt. It matters under a leader of v0.6.0, which gives no verdicts.
+	// append ends the doubt.
 	copiedUntil int64
 	stalled     bool // as of the last tick, for flags
 }

@@ -63,7 +63,7 @@ func TestAFollowerTakesItsLeadersVerdict(t *testing.T) {
 	}
 }
 
-// The leader here gives no verdicts, like one of v0.6.0.
+// The leader here gives no verdicts.
 func TestAFollowerJudgesItsOwnState(t *testing.T) {
 	s, leader := asTrusted(t, 3), trustedPeer(2)
 	follow := func(ticks int, ahead uint64) {

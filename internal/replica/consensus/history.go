@@ -143,13 +143,8 @@ func (c *Core) setKeepAfter() {
 	c.log.history.keepAfter = index
 }
 
-// noteKeepAfter takes a heartbeat, whose Index Raft does not use. A leader of v0.6.0 gives none.
-func (c *Core) noteKeepAfter(m *pb.Message) {
-	c.log.history.keepAfter = math.MaxUint64
-	if m.Index != nil {
-		c.log.history.keepAfter = m.GetIndex()
-	}
-}
+// noteKeepAfter takes a heartbeat, whose Index Raft does not use.
+func (c *Core) noteKeepAfter(m *pb.Message) { c.log.history.keepAfter = m.GetIndex() }
 
 // Admits reports whether a copy of the state may be offered with a snapshot envelope of the leader of a term, given a
 // term that the copy's source had reached once it had made it. The copy may be old, and from a former leader. But

@@ -255,7 +255,7 @@ func (c *Core) envelope(k kind, seat uint64, address string, m *pb.Message) Enve
 }
 
 func (c *Core) flags() peerFlags {
-	is := notRetired
+	var is peerFlags
 	if c.trustState.trusted {
 		is |= isTrusted
 	}

@@ -34,11 +34,11 @@ type sender struct {
 	flags             peerFlags
 }
 
-func trustedPeer(seat uint64) sender { return sender{seat, 10 * seat, isTrusted | isFit | notRetired} }
+func trustedPeer(seat uint64) sender { return sender{seat, 10 * seat, isTrusted | isFit} }
 
 // restartedPeer is the suspect that holds seat after its nth restart.
 func restartedPeer(seat, n uint64) sender {
-	return sender{seat, 10*seat + n, isLeaderless | notRetired}
+	return sender{seat, 10*seat + n, isLeaderless}
 }
 
 func (p sender) trusted() sender {
