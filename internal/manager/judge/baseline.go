@@ -26,8 +26,6 @@ type Baseline struct {
 	// Work has only the signals that came regularly.
 	Work         Work
 	Busy, Steady bool
-	// LacksRedirects says that some of it comes from a gateway of v0.6.0, which does not count those.
-	LacksRedirects bool `cbor:",omitempty"`
 }
 
 // Usual is how the old version did on one route. Recent is the end of All, and Last the end of Recent.
@@ -109,7 +107,6 @@ func (b *Baseline) inherit(earlier Baseline) {
 		b.Routes[key] = u
 	}
 	b.Work.add(earlier.Work)
-	b.LacksRedirects = b.LacksRedirects || earlier.LacksRedirects
 	b.Busy, b.Steady = b.Busy || earlier.Busy, b.Steady || earlier.Steady
 }
 

@@ -106,11 +106,7 @@ func (c *comparison) exempt(subject string) bool {
 func (c *comparison) findings() []finding {
 	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(c.ledgers)), func(key string) bool { return c.exempt(c.ledgers[key].pattern) })
 	findings := slices.Concat([]finding{cmp.Or(c.crashes(), c.kills())}, c.tasks())
-	signs := []*sign{lost, rejected, slow}
-	if !c.usual.LacksRedirects {
-		signs = append(signs, redirected)
-	}
-	for _, s := range signs {
+	for _, s := range []*sign{lost, rejected, slow, redirected} {
 		heaviest, affected := weight(0), 0
 		for _, key := range keys {
 			if s.measure(sum(c.ledgers[key].slots)).sum > 0 {

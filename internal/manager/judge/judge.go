@@ -91,8 +91,6 @@ type Judge struct {
 	decided bool
 	// heard is how much time each machine's reports have covered since began.
 	heard map[string]time.Duration
-	// lacksRedirects is the latest version of which a gateway of v0.6.0 has reported.
-	lacksRedirects control.Version
 }
 
 // Report counts a machine's report.
@@ -120,11 +118,6 @@ func (j *Judge) Report(now clock.Time, machine string, report control.Report) {
 			r.trim()
 		}
 	}
-}
-
-// LacksRedirects says that a report on a version did not count its redirects, so that the next cannot be compared by them.
-func (j *Judge) LacksRedirects(version control.Version) {
-	j.lacksRedirects = max(j.lacksRedirects, version)
 }
 
 // Follow starts a watch, unless that is under way. It should begin while green starts. With
@@ -229,7 +222,6 @@ func (j *Judge) unheard(length time.Duration) (n int) {
 
 func (j *Judge) baseline(now clock.Time) Baseline {
 	b := j.record(j.watch.Blue).baseline(now, min(cmp.Or(j.began, now), now), j.troubles.lostStore)
-	b.LacksRedirects = j.lacksRedirects >= j.watch.Blue
 	if j.Inherited.Blue == j.watch.Blue {
 		b.inherit(j.Inherited.Usual)
 	}

@@ -58,9 +58,7 @@ type effect struct {
 type world struct {
 	random   *rand.Rand
 	machines int
-	// lacksRedirects is a version whose reports do not count its redirects, or 0.
-	lacksRedirects control.Version
-	routes         []route
+	routes   []route
 	// causes change what befalls requests, and faults what the leader sees.
 	causes []func(e *effect)
 	faults []func(at float64, fleet *judge.Fleet)
@@ -232,7 +230,6 @@ func (w *world) run() (verdict judge.Verdict, _ float64) {
 		machines[i] = judge.Machine{Name: fmt.Sprint("m", i), Up: true}
 	}
 	j, logged := new(judge.Judge), judge.Notes{}
-	j.LacksRedirects(w.lacksRedirects)
 	for step := -int(history / tick); ; step++ {
 		at := float64(step) * tick
 		now := clock.Time(time.Hour + seconds(at))

@@ -10,11 +10,3 @@ func TestARouteThatAlwaysRedirectsIsNoWorse(t *testing.T) {
 	always := func(w *world) { w.during(-history, never, func(e *effect) { e.redirected = 1 }, busy) }
 	verdicts(t, sizes, always, is(judge.Good))
 }
-
-func TestRedirectsAreNotComparedWithReportsThatLackThem(t *testing.T) {
-	upgraded := func(w *world) {
-		w.lacksRedirects = blue
-		build(func(e *effect) { e.redirected = 1 }, busy)(w)
-	}
-	verdicts(t, sizes, upgraded, is(judge.Good))
-}
