@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -58,7 +57,7 @@ func (o operator) table(ctx context.Context, name string) (schema.Summary, error
 		return schema.Summary{}, fmt.Errorf("no table can be named %q; use the name given to state.NewTable", name)
 	}
 	tables, err := o.Tables(ctx)
-	if err != nil && !errors.Is(err, admin.ErrNoTables) {
+	if err != nil {
 		return schema.Summary{}, err
 	}
 	if i := slices.IndexFunc(tables, func(t schema.Summary) bool { return t.Name == name }); i >= 0 {

@@ -104,7 +104,6 @@ func (s *server) await(ctx context.Context, told kv.Testimony) (kv.Description, 
 	defer cancel()
 	d, err := s.engine.Await(ctx)
 	err = cmp.Or(err, s.history.fault())
-	d.Holder = new(kv.Holder)
 	var early error
 	if err == nil {
 		err = s.viewAnyShard(ctx, nil, func(v *shard.View) {
@@ -133,9 +132,6 @@ func (s *server) found(ctx context.Context, f kv.Founding) (none struct{}, _ err
 	d, err := s.engine.Describe(ctx)
 	if err != nil {
 		return none, err
-	}
-	if f.Servers == nil {
-		f.Servers = d.Replicas // The manager is of v0.6.0.
 	}
 	// A shard that has outlived its first list has a former spare, which has none, and that one founds it.
 	if len(d.Replicas) > 0 && !d.Used && !kv.SameServers(d.Replicas, f.Servers) {

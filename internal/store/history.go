@@ -116,11 +116,7 @@ func (h *history) note(commit kv.Mark) error {
 // fileText has one length for each clock, generation and shard, so that it can be overwritten in place.
 func (h *history) fileText() []byte {
 	last := h.latest()
-	text := fmt.Appendf(nil, "%d %024dns", last.Clock, last.Time)
-	if last.Shard != kv.Unnamed { // Until then, a server of v0.6.0 may have to read the file again.
-		text = fmt.Appendf(text, " %d %d", last.Generation, last.Shard)
-	}
-	return text
+	return fmt.Appendf(nil, "%d %024dns %d %d", last.Clock, last.Time, last.Generation, last.Shard)
 }
 
 // advanceFile ignores errors, since the file stays true without it, and a bad disk must not stop the shard.

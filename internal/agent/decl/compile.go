@@ -36,7 +36,7 @@ func Compile(modules []*Module) (*Program, error) {
 	}
 	tables, err := table.Declared()
 	c := compiler{problems: []error{err, travel.Check()}, owners: map[string]string{}, mux: http.NewServeMux()}
-	c.Description = control.Program{Protocol: control.Protocol, Release: release.Current, Adoptable: true, Tables: tables, Code: codeOf(modules)}
+	c.Description = control.Program{Protocol: control.Protocol, Release: release.Current, Tables: tables, Code: codeOf(modules)}
 	for _, m := range modules {
 		c.add(m)
 	}

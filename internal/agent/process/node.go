@@ -257,7 +257,7 @@ func (m *member) unlessStopping(follow func(control.VersionOrders), orders contr
 }
 
 func (m *member) paceHeap(ctx context.Context, bytes int64) {
-	_, _ = control.ResizeHeap.Call(ctx, m.node, bytes) // A node of v0.6.0 refuses, and paces the process with signals alone.
+	_, _ = control.ResizeHeap.Call(ctx, m.node, bytes) // After a failure, the node paces the process with signals alone.
 }
 
 func (m *member) touch() {

@@ -18,7 +18,7 @@ const (
 	Shed
 	// Unrouted means that the version has no route for it, although the version before had.
 	Unrouted
-	// Redirected counts those of the Answered that were sent elsewhere. A gateway of v0.6.0 leaves it out.
+	// Redirected counts those of the Answered that were sent elsewhere.
 	Redirected
 	// Fates is the number of fates.
 	Fates

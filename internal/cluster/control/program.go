@@ -74,8 +74,6 @@ type Program struct {
 	Traced bool
 	// TellCauses lets clients read why their requests were not done.
 	TellCauses bool
-	// Adoptable is always set, since a node of v0.6.0 refuses a build without it.
-	Adoptable bool
 	// Resumable lists the modules that stay open in a standby. With none, the program has no standby.
 	Resumable []int `cbor:",omitempty" json:",omitempty"`
 	// Settings names the settings that it knows, as MODULE.setting.

@@ -68,7 +68,7 @@ type RouteTraffic struct {
 	// Latency counts them by LatencyBucket, without trailing zeros.
 	Latency  []uint64
 	Statuses Statuses
-	// Done5xx counts those that were done and had a 5xx status. A gateway of v0.6.0 leaves it out.
+	// Done5xx counts those that were done and had a 5xx status.
 	Done5xx uint64 `cbor:",omitempty"`
 	// Outside is nil unless their processes timed some of them.
 	Outside *GatewayTime `cbor:",omitempty"`

@@ -118,16 +118,14 @@ func (c *Client) everyAddress() []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.Managers, c.Remembered.Members, c.Remembered.Spares))))
 }
 
-// checkZones asks the manager at address. One of the previous release knows no zones.
+// checkZones asks the manager at address.
 func (c *Client) checkZones(ctx context.Context, address string, p Proposal) error {
 	conn, err := c.Dialer.Dial(ctx, address, rpc.Target{Role: pki.Manager, Service: Service})
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	if _, err = OpCheckZones.Call(ctx, conn, p); OpCheckZones.LackedBy(err) {
-		return nil
-	}
+	_, err = OpCheckZones.Call(ctx, conn, p)
 	return err
 }
 
@@ -142,19 +140,15 @@ func (c *Client) checkReplacement(ctx context.Context, role pki.Role, members []
 	}
 	p := Proposal{Managers: role == pki.Manager, Members: slices.Clone(members), Present: members}
 	p.Members[at] = fresh
-	if _, err := call(ctx, c, OpCheckZones, p); !OpCheckZones.LackedBy(err) {
-		return err
-	}
-	return nil
+	_, err := call(ctx, c, OpCheckZones, p)
+	return err
 }
 
 // holdSpare keeps the managers from giving a spare to another shard, until letGo is called.
 func (c *Client) holdSpare(ctx context.Context, old, fresh string) (letGo func(), _ error) {
 	ask := func(ctx context.Context) error {
-		if _, err := call(ctx, c, OpHoldSpare, [2]string{old, fresh}); !OpHoldSpare.LackedBy(err) {
-			return err
-		}
-		return nil
+		_, err := call(ctx, c, OpHoldSpare, [2]string{old, fresh})
+		return err
 	}
 	if err := ask(ctx); err != nil {
 		return nil, err

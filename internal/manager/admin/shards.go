@@ -29,7 +29,7 @@ func ShardHealth(ctx context.Context, dialer *rpc.Dialer, store *kv.Client, stor
 	dialer.LookUp(ctx, slices.Concat(stores.Shards...)...)
 	ctx, cancel := context.WithTimeout(ctx, shardPatience)
 	defer cancel()
-	var behind sync.Map // by their leaders' word, which a server of v0.6.0 does not pass on
+	var behind sync.Map // by their leaders' word, which a lagging server may not have heard yet
 	ask := func(address string, database *string) Replica {
 		described, err := store.Describe(ctx, address)
 		runs := release.Previous

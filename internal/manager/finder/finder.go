@@ -40,7 +40,7 @@ type Leadership struct {
 	Leading bool
 	// Leader is the leader's address, if one is known, and Waiting why none is.
 	Leader, Waiting string
-	// Address is the manager's own. One of v0.6.0 gives none.
+	// Address is the manager's own.
 	Address string `cbor:",omitempty"`
 	// Cluster is the one that the manager is in.
 	Cluster pki.Cluster `cbor:",omitzero"`
@@ -202,7 +202,7 @@ func (l *links) probe(ctx context.Context, address string, answers chan<- answer
 		}
 		// Any manager may be asked under any alias. But the leader's own name must lead to the leader,
 		// so a connection that a stale name server sent elsewhere is closed, and the name looked up again.
-		if err == nil && said.Leader == address && said.Address != "" && said.Address != address {
+		if err == nil && said.Leader == address && said.Address != address {
 			err = fmt.Errorf("the manager there is %s", said.Address)
 		}
 		if err == nil {

@@ -27,7 +27,7 @@ func TestAnElectionOpensNoConnection(t *testing.T) {
 		mux, server := rpc.NewMux(), &rpc.Server{Credential: credential}
 		OpLeader.Handle(mux, func(context.Context, Leadership) (Leadership, error) {
 			now := leader.Load()
-			return Leadership{Leading: now == int32(i), Leader: addresses[now]}, nil
+			return Leadership{Leading: now == int32(i), Leader: addresses[now], Address: addresses[i]}, nil
 		})
 		opWho.Handle(mux, func(context.Context, struct{}) (int32, error) { return int32(i), nil })
 		server.Handle("fleet", []pki.Role{pki.Manager}, func(context.Context, rpc.Peer) rpc.Handler {

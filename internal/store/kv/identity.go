@@ -63,22 +63,7 @@ func (in Inspection) holder() Holder { return Holder{in.Settings.ID(), in.Member
 // verify returns nil if p leads to the link's shard. Otherwise it closes the connection,
 // so that the next one looks the server's name up again.
 func (s *search) verify(p *path) error {
-	holder := p.description.Holder
-	if holder == nil {
-		// A server of v0.6.0 checks nothing. It says what it holds only to managers, operators and other
-		// store servers. The others only read and write slots, which no other shard of the store owns.
-		account, err := callOn(s.ctx, p, OpInspect, struct{}{})
-		switch {
-		case OpInspect.LackedBy(err), Forwarded(OpInspect).LackedBy(err):
-			return nil
-		case err != nil:
-			return err
-		case !account.Answered() && !account.Empty:
-			return fmt.Errorf("it does not say which shard it holds: %s", account.Problem)
-		}
-		holder = new(account.holder())
-	}
-	err := holder.check(s.id, s.listed)
+	err := p.description.Holder.check(s.id, s.listed)
 	if err != nil {
 		p.conn.Close()
 	}

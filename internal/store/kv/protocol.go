@@ -45,7 +45,7 @@ type Description struct {
 	// it is new whenever the servers start empty.
 	Group uint64
 	// Holder, in the reply to OpAwait, says whose rows it serves.
-	Holder *Holder `cbor:",omitempty"`
+	Holder Holder
 	// Used means that it is, or was, a shard of some cluster.
 	Used bool
 	// Blank means that its database holds no shard. It is being added, or is the wrong one.
