@@ -86,7 +86,8 @@ func TestManagersRestoredElsewhereTakeOverForGood(t *testing.T) {
 	must.Eventually(t, "the node knows the spare", func() bool { return slices.Contains(savedManagers(node), spare.Address) })
 	c.Managers[0].Kill()
 	restored := c.beside(c.NewMember("manager", "restored"))
-	restored.ok("restore", "managers", "managers.zip")
+	contains(t, restored.fails("restore", "managers", "managers.zip"), "--take-over", "--forget-shards")
+	restored.ok("restore", "managers", "managers.zip", "--take-over")
 	must.Eventually(t, "every member follows the restored manager", func() bool {
 		now := restored.status()
 		silent := slices.ContainsFunc(now.Servers, func(s admin.Server) bool { return s.State == admin.ServerSilent && s.Address != c.Managers[0].Address })

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -158,7 +159,11 @@ func verifyBackupCommand() *cobra.Command {
 			for _, window := range catalog.Windows() {
 				fmt.Fprintln(cmd.OutOrStdout(), window)
 			}
-			if err := catalog.CheckGaps(); err != nil {
+			copies, err := opened.Copies(cmd.Context())
+			for _, name := range copies {
+				fmt.Fprintln(cmd.OutOrStdout(), "what a copy of the cluster wrote is left out, because of the object", name)
+			}
+			if err = cmp.Or(err, catalog.CheckGaps()); err != nil {
 				return err
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), "the backup is whole, and restores the store as of", past.At)

@@ -116,10 +116,17 @@ func restoreCommand() *cobra.Command {
 	managers := &cobra.Command{
 		Use: "managers FILE", Short: "Found the cluster again on empty managers, in place of bootstrap", Args: cobra.ExactArgs(1),
 	}
-	forgetStores := managers.Flags().Bool("forget-shards", false, "start with no shards, because the store will have other addresses")
+	forgetStores := managers.Flags().Bool("forget-shards", false, "found another cluster with no shards, for a rehearsal or a store at other addresses")
+	takeOver := managers.Flags().Bool("take-over", false, "take the place, store and backup of the old managers, which are stopped for good; needed at new addresses")
+	managers.MarkFlagsMutuallyExclusive("forget-shards", "take-over")
 	restore := &cobra.Command{Use: "restore", Short: "Bring back the managers, the store or one table from a backup"}
-	restore.AddCommand(operate(managers, func(ctx context.Context, o operator) error {
-		if err := o.Restore(ctx, o.args[0], *forgetStores); err != nil {
+	restore.AddCommand(operate(managers, func(ctx context.Context, o operator) (err error) {
+		if *takeOver {
+			err = o.TakeOver(ctx, o.args[0])
+		} else {
+			err = o.Restore(ctx, o.args[0], *forgetStores)
+		}
+		if err != nil {
 			return err
 		}
 		return o.reportStore(ctx, "the managers are restored")

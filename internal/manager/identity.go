@@ -1,10 +1,13 @@
 package manager
 
 import (
+	"cmp"
+	"errors"
 	"math/rand/v2"
 
 	"github.com/placewell/placewell/internal/cluster/enrol"
 	"github.com/placewell/placewell/internal/manager/records"
+	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -16,16 +19,25 @@ const firstLineage = 1
 
 func newLineage() records.Write { return lineageKey.Set(rand.Uint64() | 1<<63) }
 
+func (r *leaderState) loadDescent(log replica.Getter) error {
+	lineage, err1 := lineageKey.Get(log)
+	heir, err2 := records.Heir.Get(log)
+	r.descent = pki.Cluster{Lineage: cmp.Or(lineage, firstLineage), Heir: heir}
+	return errors.Join(err1, err2)
+}
+
 // Cluster implements pki.Membership. A manager that has a seat is in the cluster of its log, whoever polls it.
 func (m *manager) Cluster() pki.Cluster {
 	status, _ := m.group.Status()
 	if !status.Bootstrapped {
 		return m.Presence.Membership().Cluster()
 	}
-	cluster := pki.Cluster{ID: status.Group, Managers: m.members()}
+	var cluster pki.Cluster
 	if r := m.leaderState.Load(); r != nil {
-		cluster.Lineage, cluster.Spares = r.lineage, r.healer.round.Load().view.Spares(true)
+		cluster = r.descent
+		cluster.Spares = r.healer.round.Load().view.Spares(true)
 	}
+	cluster.ID, cluster.Managers = status.Group, m.members()
 	return cluster
 }
 

@@ -25,6 +25,7 @@ import (
 	"github.com/placewell/placewell/internal/manager/storekeeper"
 	"github.com/placewell/placewell/internal/manager/traffic"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/pki"
 )
 
 // What the log holds.
@@ -46,8 +47,8 @@ type leaderState struct {
 	began time.Time
 	// logID identifies the managers' group.
 	logID uint64
-	// lineage is the value of lineageKey.
-	lineage uint64
+	// descent has the parts of the cluster's identity that are logged.
+	descent pki.Cluster
 	ctx     context.Context
 	end     context.CancelCauseFunc
 	jobs    sync.WaitGroup
@@ -113,9 +114,7 @@ func (r *leaderState) load() error {
 	alone, errAlone := aloneKey.Get(log)
 	r.alone.Store(alone)
 	servers, errServers := serversKey.Get(log)
-	lineage, errLineage := lineageKey.Get(log)
-	r.lineage = cmp.Or(lineage, firstLineage)
-	if err := errors.Join(errLineage, errServers, errRaised, errAlone, err1, err2, err3, err4, err5, err6, err7, err8, r.enforceLogged()); err != nil {
+	if err := errors.Join(r.loadDescent(log), errServers, errRaised, errAlone, err1, err2, err3, err4, err5, err6, err7, err8, r.enforceLogged()); err != nil {
 		return err
 	}
 	if state == nil {

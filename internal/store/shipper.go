@@ -15,6 +15,7 @@ import (
 	"github.com/placewell/placewell/internal/store/engine/embedded"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/shard"
+	"github.com/placewell/placewell/internal/transport/pki"
 )
 
 // The leader of an embedded shard ships its log to the continuous backup, and now and then its files. No
@@ -32,10 +33,15 @@ type backups struct {
 }
 
 // A latestPlan is nil until a manager has given one.
-type latestPlan struct{ atomic.Pointer[kv.BackupPlan] }
+type latestPlan struct {
+	atomic.Pointer[kv.BackupPlan]
+	// repeats counts the times that managers have given any.
+	repeats atomic.Uint64
+}
 
 // Store ignores an order that is older than the one it has, as from managers that have gone back in time.
 func (l *latestPlan) Store(plan *kv.BackupPlan) {
+	l.repeats.Add(1)
 	for old := l.Load(); old == nil || !precedes(*plan, old.Given); old = l.Load() {
 		// Managers that doubt a plan may have older keys than those with which it was first given.
 		doubted := old != nil && old.Given == plan.Given && plan.InForce == 0
@@ -50,13 +56,16 @@ func precedes(plan kv.BackupPlan, given kv.Instant) bool {
 	return plan.Given != 0 && plan.Given < given
 }
 
-// A shipper carries out one plan, for one term of its server's lead.
+// A shipper carries out one plan of one cluster, for one term of its server's lead.
 type shipper struct {
 	*server
 	group   *replica.Group
 	plan    kv.BackupPlan
 	archive *archive.Archive
 	owner   archive.Owner
+	tenant  archive.Tenant
+	// managers is the cluster that the server was in when the shipper began.
+	managers pki.Cluster
 	// removals marks the shards whose removal it has noted in the archive.
 	removals [kv.MaxShards]bool
 	// last is the segment that it put last, and mended rings when the log goes on after a failure.
@@ -88,7 +97,7 @@ func (s *server) runBackups(ctx context.Context) {
 	engine, ok := s.engine.(*embedded.Engine)
 	for ok && sleep.For(ctx, shard.TickEvery) {
 		if plan := s.backups.plan.Load(); plan != nil && engine.Status().Leading {
-			(&shipper{server: s, group: engine.Group(), plan: *plan}).run(ctx)
+			(&shipper{server: s, group: engine.Group(), plan: *plan, managers: s.peers.Cluster()}).run(ctx)
 		}
 	}
 }
@@ -125,7 +134,8 @@ func (s *shipper) run(ctx context.Context) {
 		s.ship(shipping, in.Settings, sync.OnceFunc(func() { jobs.Go(tend) }))
 	})
 	for sleep.For(shipping, shard.TickEvery) {
-		if now, _ := s.group.Status(); !now.Leading || now.Term != began.Term || s.backups.plan.Load().Given != s.plan.Given {
+		ordered := s.backups.plan.Load().Given == s.plan.Given && s.peers.Cluster().ID == s.managers.ID
+		if now, _ := s.group.Status(); !now.Leading || now.Term != began.Term || !ordered {
 			break
 		}
 	}
@@ -238,7 +248,7 @@ func (s *shipper) shipLog(ctx context.Context) error {
 func (s *shipper) noteRemovals(ctx context.Context, m *kv.Map, now kv.Instant) error {
 	for i := range m.Shards {
 		if m.Removed(i) && !s.removals[i] {
-			if err := s.archive.NoteRemoval(ctx, m, i, now); err != nil {
+			if err := s.archive.NoteRemoval(ctx, s.state().Chain, m, i, now); err != nil {
 				return err
 			}
 			s.removals[i] = true

@@ -40,7 +40,7 @@ func (s *shipper) tend(ctx context.Context, mustPrune bool) {
 			mended, due.base, due.pruning, due.audit = s.mended.Next(), time.Time{}, time.Time{}, time.Time{}
 		default:
 		}
-		if mustPrune && s.inForce() != 0 && time.Now().After(due.pruning) {
+		if mustPrune && s.inForce() != 0 && s.tenant.MayPrune() && time.Now().After(due.pruning) {
 			err := s.prune(ctx)
 			s.noteOutcome(ctx, &s.pruneFailed, err)
 			mustPrune, due.pruning = err != nil, time.Now().Add(pruneRetry)

@@ -48,7 +48,7 @@ func (s *shipper) beginChain(settings kv.Settings) {
 		fmt.Fprint(number, p.Origin, p.Chain, uint64(p.Plan))
 		*p = kv.BackupProgress{
 			Plan: p.Plan, Target: p.Target, Retention: p.Retention, Origin: p.Origin, Damage: p.Damage,
-			Chain: archive.ChainName(settings, number.Sum64(), 0), From: start, Index: start,
+			Chain: archive.ChainName(settings, number.Sum64(), s.managers.ID), From: start, Index: start,
 		}
 	})
 }
@@ -68,7 +68,8 @@ func (s *shipper) join(ctx context.Context, settings kv.Settings) error {
 		if lost && p.Base != 0 {
 			s.noteDamage(errChainLost)
 		}
-		if !lost {
+		misnamed := chain.End() == archive.Segment{} && archive.ClusterOf(p.Chain) != s.managers.ID
+		if !lost && !misnamed {
 			if own, err := s.hasEndOf(ctx, chain); own || err != nil {
 				return err
 			}
@@ -118,10 +119,14 @@ func (s *shipper) hasEndOf(ctx context.Context, chain *archive.Chain) (bool, err
 
 // checkTarget fails unless the target is still the store's, and still the one that took the last segment.
 func (s *shipper) checkTarget(ctx context.Context, chain string) error {
-	if err := s.checkClaim(ctx); err != nil || s.last == (archive.Segment{}) {
+	err := s.checkClaim(ctx)
+	if err == nil {
+		err = s.tenant.Renew(ctx, s.archive, chain, s.managers, s.backups.plan.repeats.Load)
+	}
+	if err != nil || s.last == (archive.Segment{}) {
 		return err
 	}
-	err := s.archive.CheckHas(ctx, chain, s.last)
+	err = s.archive.CheckHas(ctx, chain, s.last)
 	if errors.Is(err, archive.ErrDamaged) {
 		return errChainLost
 	}

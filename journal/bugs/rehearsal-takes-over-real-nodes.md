@@ -15,6 +15,5 @@
 - **Test:** `TestARehearsalAtASparesAddressGetsNoRealNode`, `TestManagersRestoredElsewhereTakeOverForGood`, and the tests of `enrol.Home`.
 - **Notes:** Dropping the list of servers would have passed the case alone, but not a rehearsal on a former spare's host, or a `shard add` of real
   addresses. An identity that a plain restore keeps was rejected too, since old managers that come back would still command the store. In the first
-  version a spare gave only its cluster's ID, so a node did not follow it to restored managers. One pair of histories stays alike: managers that were
-  restored without the flag, and first reach a server while its own are silent, are either a real restore or a rehearsal that broke the rule. The flag
-  is how the operator says which.
+  version a spare gave only its cluster's ID, so a node did not follow it to restored managers. A rehearsal that leaves out the flag is
+  [another bug](unforgotten-rehearsal-shares-target.md).

@@ -1,7 +1,6 @@
 package enrol
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -23,7 +22,7 @@ import (
 //
 //   - They have most of the addresses of the member's managers, so those cannot be running.
 //   - The member's credential file has been corrected to list them.
-//   - They were restored with the shards, which gives them the same lineage, and they have never been seen to run beside the member's managers.
+//   - They were restored from the same lineage with --take-over, and have never been seen to run beside the member's managers.
 
 // silentAfter is how long a server's managers go unheard before it believes that they may have stopped.
 const silentAfter = 3 * time.Second
@@ -181,12 +180,11 @@ func (h *Home) check(theirs pki.Cluster) error {
 	if theirs.ID == 0 || own.ID == 0 || theirs.ID == own.ID {
 		return nil
 	}
-	holdsMostOf := func(addresses []string) bool { return 2*shared(addresses, theirs.Managers) > len(addresses) }
 	listed := h.Listed()
 	added := shared(theirs.Managers, listed) - shared(theirs.Managers, own.Listed)
-	corrected := !slices.Equal(listed, own.Listed) && holdsMostOf(listed) || 2*added > len(theirs.Managers)
-	successor := theirs.Lineage != 0 && theirs.Lineage == own.Lineage && !slices.Contains(own.Rivals, theirs.ID) && time.Since(h.heard) > silentAfter
-	if holdsMostOf(own.Managers) || corrected || successor {
+	corrected := !slices.Equal(listed, own.Listed) && HasMostOf(theirs.Managers, listed) || 2*added > len(theirs.Managers)
+	successor := theirs.Heir && theirs.Lineage == own.Lineage && !slices.Contains(own.Rivals, theirs.ID) && time.Since(h.heard) > silentAfter
+	if HasMostOf(theirs.Managers, own.Managers) || corrected || successor {
 		return nil
 	}
 	return fmt.Errorf("the managers %s are %w, and have not taken the place of %s; to change to them, list them in the credential file, or delete %s and start again",
@@ -200,7 +198,10 @@ func (h *Home) join(theirs pki.Cluster) {
 	next := Tie{Cluster: theirs, Listed: h.Listed(), Rivals: h.tie.Rivals}
 	next.Spares = nil
 	if theirs.ID == h.tie.ID {
-		next.Lineage = cmp.Or(theirs.Lineage, h.tie.Lineage)
+		if theirs.Lineage == 0 {
+			next.Cluster = h.tie.Cluster
+			next.Managers = theirs.Managers
+		}
 		// A file may be corrected ahead of the restore that it is meant for.
 		if shared(next.Listed, theirs.Managers) == 0 {
 			next.Listed = h.tie.Listed
@@ -219,6 +220,11 @@ func (h *Home) join(theirs pki.Cluster) {
 	} else if changed {
 		slog.Warn("cannot save which cluster this member is in", "cause", err)
 	}
+}
+
+// HasMostOf reports whether some managers are at most of the given addresses.
+func HasMostOf(managers, addresses []string) bool {
+	return 2*shared(addresses, managers) > len(addresses)
 }
 
 // shared counts the addresses of a that b has too.

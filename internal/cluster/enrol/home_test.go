@@ -21,7 +21,7 @@ var (
 	production = pki.Cluster{ID: 1, Lineage: 7, Managers: []string{"a:1", "b:1", "c:1"}}
 	elsewhere  = []string{"x:1", "y:1", "z:1"}
 	rehearsal  = pki.Cluster{ID: 2, Lineage: 8, Managers: elsewhere}
-	successor  = pki.Cluster{ID: 3, Lineage: 7, Managers: elsewhere}
+	successor  = pki.Cluster{ID: 3, Lineage: 7, Heir: true, Managers: elsewhere}
 )
 
 // openHome starts a member whose credential file has the given list.
@@ -51,6 +51,7 @@ func TestAMemberFollowsOnlyManagersThatTookItsOwnsPlace(t *testing.T) {
 		"a cluster at most of its addresses":     {pki.Cluster{ID: 2, Lineage: 8, Managers: []string{"a:1", "b:1", "z:1"}}, production.Managers, true},
 		"a cluster that its file lists now":      {rehearsal, elsewhere, true},
 		"a cluster that was added to its file":   {rehearsal, slices.Concat(production.Managers, elsewhere), true},
+		"a restore that was not to take over":    {pki.Cluster{ID: 3, Lineage: 7, Managers: elsewhere}, production.Managers, false},
 		"a cluster restored with the same store": {successor, production.Managers, true},
 	} {
 		dir := t.TempDir()

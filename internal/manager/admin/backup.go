@@ -138,7 +138,20 @@ func addFile(archive *zip.Writer, name, path string) error {
 // path. Every old manager must be stopped for good. The build that served is
 // deployed again, with a version above any made before or since the backup. With forgetStores
 // it is another cluster, which has none of the old one's servers and may run beside it.
+// Otherwise the new managers must have most of the old ones' addresses.
 func (c *Client) Restore(ctx context.Context, path string, forgetStores bool) error {
+	if forgetStores {
+		return c.restore(ctx, path, beside)
+	}
+	return c.restore(ctx, path, inPlace)
+}
+
+// TakeOver is Restore for managers at any addresses, which get the old cluster's members, store and continuous backup.
+func (c *Client) TakeOver(ctx context.Context, path string) error {
+	return c.restore(ctx, path, asHeir)
+}
+
+func (c *Client) restore(ctx context.Context, path string, as standing) error {
 	archive, err := zip.OpenReader(path)
 	if err != nil {
 		return fmt.Errorf("%s is %w: %w", path, ErrBadBackup, err)
@@ -148,8 +161,8 @@ func (c *Client) Restore(ctx context.Context, path string, forgetStores bool) er
 	if err != nil {
 		return fmt.Errorf("%s is %w: %w", path, ErrBadBackup, err)
 	}
-	if err = c.leaveCluster(ctx); err == nil && !forgetStores {
-		err = c.checkStopped(ctx, state)
+	if err = c.leaveCluster(ctx); err == nil && as != beside {
+		err = c.checkStopped(ctx, state, as)
 	}
 	if err != nil {
 		return err
@@ -165,7 +178,7 @@ func (c *Client) Restore(ctx context.Context, path string, forgetStores bool) er
 	if err != nil {
 		return err
 	}
-	first, err := records.Command(records.Original, records.Restored.Set(&records.Restore{ForgetStores: forgetStores}))
+	first, err := records.Command(records.Original, records.Restored.Set(&records.Restore{ForgetStores: as == beside}), records.Heir.Set(as == asHeir))
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/placewell/placewell/internal/cluster/enrol"
 	"github.com/placewell/placewell/internal/manager/records"
@@ -32,8 +33,18 @@ func (c *Client) leaveCluster(ctx context.Context) error {
 	return nil
 }
 
-// checkStopped fails if a manager of the cluster whose state is given still runs. Two clusters would then command one store.
-func (c *Client) checkStopped(ctx context.Context, state []byte) error {
+// A standing is what restored managers are to the cluster of their backup.
+type standing int
+
+const (
+	inPlace standing = iota
+	beside
+	asHeir
+)
+
+// checkStopped fails if a manager of the cluster whose state is given may still run. Two clusters would then command one store.
+// Silence proves nothing, so the new managers need most of the old ones' addresses, or the operator's word.
+func (c *Client) checkStopped(ctx context.Context, state []byte, as standing) error {
 	var servers map[string]records.Server
 	at, err := statedb.ReadCopy(bytes.NewReader(state), func(key, value []byte) (err error) {
 		if string(key) == string(records.Servers) {
@@ -57,6 +68,10 @@ func (c *Client) checkStopped(ctx context.Context, state []byte) error {
 			return fmt.Errorf("the manager %s of the backup's cluster still runs; to take that cluster's place and its store, first stop every "+
 				"old manager for good; to restore beside it, as in a rehearsal, add --forget-shards", s.Address)
 		}
+	}
+	if as == inPlace && !enrol.HasMostOf(c.Managers, at.Roster.Addresses) {
+		return fmt.Errorf("the backup's managers were at other addresses, %s, and may still run; to take their place and their store once they "+
+			"are stopped for good, add --take-over; to restore beside them, as in a rehearsal, add --forget-shards", strings.Join(at.Roster.Addresses, ","))
 	}
 	return nil
 }

@@ -4,6 +4,9 @@ package records
 // it and deletes it, in one step.
 const Restored = Key[*Restore]("restored")
 
+// Heir is set by the same command. It is the operator's word that the backup's cluster has ended, wherever that ran.
+const Heir = Key[bool]("heir")
+
 // Restore describes a restore from a backup.
 type Restore struct {
 	// ForgetStores drops the shard map, because the shards were lost too.

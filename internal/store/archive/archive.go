@@ -4,6 +4,7 @@
 // or a target that has lost the chain's end begin another. No object is changed once it is written, and each is checked when it is read.
 //
 //	placewell                              the format, and the cluster and store that write here
+//	clusters/TURN-ID-ROLE                  a cluster under whose managers the store has written here
 //	CHAIN/files/HASH-INSTANT               a file of the shard's database, which bases share
 //	CHAIN/bases/INDEX-INSTANT              a base: the names and objects of all its files at one moment
 //	CHAIN/log/AFTER-LAST-INSTANT-STATE     a segment: the commands in some entries of the log

@@ -147,7 +147,7 @@ func TestTheChainOfARemovedShardIsPrunedWithTheNoteOfItsRemoval(t *testing.T) {
 	h, own, removed := newHistory(t, kv.BackupTarget{Location: t.TempDir()}), chainOf(0, 1), chainOf(1, 2)
 	h.base(removed, 1)
 	h.log(removed, 1, 2, Serving)
-	must.Pass(t, h.NoteRemoval(t.Context(), new(kv.Map), 1, 30))
+	must.Pass(t, h.NoteRemoval(t.Context(), chainOf(0, 1), new(kv.Map), 1, 30))
 	h.base(own, 6)
 	h.log(own, 6, 9, Serving)
 	must.Pass(t, h.Prune(t.Context(), h.catalog(), own, 80))

@@ -44,12 +44,16 @@ const EveryShard = "shard-"
 // OneShard returns what the names of a shard's chains begin with.
 func OneShard(shard int) string { return fmt.Sprint(EveryShard, shard+1, "-") }
 
-// Catalog lists the chains of EveryShard, or of OneShard. A week's log has 600,000 objects for each.
+// Catalog lists the chains of EveryShard, or of OneShard, apart from those of a copy of the cluster. A week's log has 600,000 objects for each.
 func (a *Archive) Catalog(ctx context.Context, shards string) (Catalog, error) {
 	if _, err := a.label(ctx); err != nil {
 		return nil, err
 	}
 	names, err := a.list(ctx, shards, "")
+	if err != nil {
+		return nil, err
+	}
+	turns, err := a.turns(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +65,7 @@ func (a *Archive) Catalog(ctx context.Context, shards string) (Catalog, error) {
 	var catalog Catalog
 	for folder, names := range folders {
 		c := &Chain{Name: folder}
-		if scans(folder, chainForm, &c.Shard, &c.Store, new(uint64), new(uint64)) {
+		if scans(folder, chainForm, &c.Shard, &c.Store, new(uint64), new(uint64)) && !turns.disowned(ClusterOf(folder)) {
 			c.Shard--
 			c.add(names)
 			catalog = append(catalog, c)

@@ -25,9 +25,16 @@ const (
 // transfers is how many objects of one chain are fetched or deleted at once.
 const transfers = 8
 
-// ChainName names a chain of a shard. The numbers tell it from the others. In v0.7.0 they were the replica group and its lineage.
-func ChainName(settings kv.Settings, number, lineage uint64) string {
-	return fmt.Sprintf(chainForm, settings.Index+1, settings.Map.Store(), number, lineage)
+// ChainName names a chain of a shard. The number tells it from the others that begin under one cluster's managers.
+// In v0.7.0 the two were the replica group and its lineage.
+func ChainName(settings kv.Settings, number, cluster uint64) string {
+	return fmt.Sprintf(chainForm, settings.Index+1, settings.Map.Store(), number, cluster)
+}
+
+// ClusterOf returns the cluster in a chain's name.
+func ClusterOf(chain string) (cluster uint64) {
+	scans(chain, chainForm, new(int), new(uint64), new(uint64), &cluster)
+	return cluster
 }
 
 // A Segment has the commands in the log's entries that follow After, up to Last.
@@ -81,9 +88,9 @@ func (c *Chain) Retired() bool { return slices.Contains(c.objects, c.retirement(
 func (c *Chain) retirement() string { return fmt.Sprint(c.Name, "/retired-", c.End().Last) }
 
 // NoteRemoval records that a shard had left the store by an instant, as a chain of one segment with no entries.
-// The shard's own chain may never say so, since its servers may be stopped at once.
-func (a *Archive) NoteRemoval(ctx context.Context, m *kv.Map, shard int, by kv.Instant) error {
-	return a.PutSegment(ctx, ChainName(kv.Settings{Map: m, Index: shard}, 0, uint64(by)), Segment{Instant: by, State: Vacant}, nil)
+// The shard's own chain may never say so, since its servers may be stopped at once. The caller writes the chain own.
+func (a *Archive) NoteRemoval(ctx context.Context, own string, m *kv.Map, shard int, by kv.Instant) error {
+	return a.PutSegment(ctx, ChainName(kv.Settings{Map: m, Index: shard}, uint64(by), ClusterOf(own)), Segment{Instant: by, State: Vacant}, nil)
 }
 
 // SalvageLog is ReadLog for those segments that are not damaged.

@@ -16,7 +16,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/testing/knownbug"
+	"github.com/placewell/placewell/internal/transport/pki"
 )
 
 // A faulty place asks fault before each call, and about each name of a listing, which an error leaves out.
@@ -288,7 +288,9 @@ func TestTheStoresUnitMayWriteTheManualsBackupDirectory(t *testing.T) {
 
 func TestACopyOfTheClusterThatKeepsItsStoresNumberHidesNoInstant(t *testing.T) {
 	t.Parallel()
-	h, original, rehearsal := inDirectory(t), chainOf(0, 1), chainOf(0, 2)
+	h := inDirectory(t)
+	first := h.writer(pki.Cluster{ID: 101})
+	original, rehearsal := first.chain, h.writer(pki.Cluster{ID: 102}).chain
 	h.base(original, 1)
 	h.log(original, 1, 9, Serving)
 	h.base(rehearsal, 4)
@@ -297,11 +299,10 @@ func TestACopyOfTheClusterThatKeepsItsStoresNumberHidesNoInstant(t *testing.T) {
 	if latest := h.catalog().Latest(); latest != 90 {
 		t.Errorf("the latest instant is %d", latest)
 	}
-	var wrong error
+	first.renewOften(h, true)
 	if h.catalog().At(50)[0].Name != original {
-		wrong = errors.New("an instant at which both shipped gives the copy's records")
+		t.Error("an instant at which both shipped gives the copy's records")
 	}
-	knownbug.Expect(t, "unforgotten-rehearsal-shares-target", wrong)
 }
 
 func TestAShardThatARestoreLeftBehindIsNoPartOfLaterInstants(t *testing.T) {

@@ -6,8 +6,10 @@ type Cluster struct {
 	// ID is that of the managers' group, which each bootstrap and restore chooses anew.
 	// It is 0 if it is not known, as for a member of v0.7.0.
 	ID uint64 `cbor:",omitempty" json:"id"`
-	// Lineage is shared only with the clusters whose place, and store, this one was restored to take. It is 0 if it is not known.
+	// Lineage is shared only with the clusters from which this one was restored with their store. Only a leader names it.
 	Lineage uint64 `cbor:",omitempty" json:"lineage"`
+	// Heir means that an operator has said that this cluster takes the place of the others of its lineage.
+	Heir bool `cbor:",omitempty" json:"heir,omitempty"`
 	// Managers lists the members of the group, and Spares the spare managers.
 	Managers []string `cbor:",omitempty" json:"managers"`
 	Spares   []string `cbor:",omitempty" json:"-"`
