@@ -43,7 +43,7 @@ func TestABackupsSettingsNeedItsCredential(t *testing.T) {
 
 		c := newCluster(t, 1, shortLease)
 		c.startManager(c.addresses[0])
-		c.ok(c.Restore(t.Context(), file.Name(), false))
+		c.ok(c.TakeOver(t.Context(), file.Name()))
 		c.join(1)
 		c.eventually("the restored build is dropped", func() bool {
 			history := must(c.History(t.Context()))(t)
@@ -72,7 +72,7 @@ func TestARollbackDoesNotTakeSettingsThatItCannotOpenForNone(t *testing.T) {
 
 		c := newCluster(t, 1, shortLease)
 		c.startManager(c.addresses[0])
-		c.ok(c.Restore(t.Context(), file.Name(), false))
+		c.ok(c.TakeOver(t.Context(), file.Name()))
 		c.join(1)
 		c.deploy("b3", build(1, "m.other = 1"))
 		_, err := c.Rollback(t.Context(), admin.Deploy{To: 1}, nil)
