@@ -14,6 +14,9 @@ import (
 // lineageKey holds the cluster's pki.Cluster.Lineage. A bootstrap chooses it, and so does a restore that forgets the shards.
 const lineageKey = records.Key[uint64]("lineage")
 
+// recoveryKey holds the cluster's pki.Cluster.Recovery.
+const recoveryKey = records.Key[pki.Recovery]("recovery")
+
 // firstLineage is that of a cluster whose log has none, since a release before v0.8.0 founded it.
 const firstLineage = 1
 
@@ -22,8 +25,9 @@ func newLineage() records.Write { return lineageKey.Set(rand.Uint64() | 1<<63) }
 func (r *leaderState) loadDescent(log replica.Getter) error {
 	lineage, err1 := lineageKey.Get(log)
 	heir, err2 := records.Heir.Get(log)
-	r.descent = pki.Cluster{Lineage: cmp.Or(lineage, firstLineage), Heir: heir}
-	return errors.Join(err1, err2)
+	recovery, err3 := recoveryKey.Get(log)
+	r.descent = pki.Cluster{Lineage: cmp.Or(lineage, firstLineage), Heir: heir, Recovery: recovery}
+	return errors.Join(err1, err2, err3)
 }
 
 // Cluster implements pki.Membership. A manager that has a seat is in the cluster of its log, whoever polls it.

@@ -11,6 +11,7 @@ import (
 	"github.com/placewell/placewell/internal/manager/storekeeper"
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/pki"
 )
 
 // restoreEpochKey holds the replica.RecoveryEpoch in which the last restore was finished.
@@ -52,6 +53,10 @@ func (r *leaderState) finishRestore(state *rollout.State, shards *kv.Map, restor
 		records.Restored.Delete(),
 		storekeeper.DoubtBackupPlan(),
 		restoreEpochKey.Set(replica.RecoveryEpoch(r.term)),
+	}
+	// A group that is founded from a backup begins its epochs anew.
+	if epoch := replica.RecoveryEpoch(r.term); epoch != r.descent.Recovery.Epoch {
+		writes = append(writes, recoveryKey.Set(pki.Recovery{Epoch: epoch, Term: r.term}))
 	}
 	if restore.ForgetStores {
 		disowning, err := storekeeper.Disown(r.group.State(), shards, time.Since(r.Credential.Founded()))

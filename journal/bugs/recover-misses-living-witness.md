@@ -6,7 +6,13 @@
 - **Why the group cannot refuse:** In another history the third member is dead, nobody runs `recover`, and the replica returns late with its own disk. Both hold the same bytes and
   exchange the same messages, and there the group must serve. A token that expired would only trade one history for the other.
 - **Fixed for shards:** The recovery begins a generation, and the managers [remind](old-disks-lose-writes-unnoticed.md) every server of it. The pair's rows lack that commit, so they stop.
-- **What is left:** The managers have nobody to remind them. Their recovery relies on the lost members being stopped for good, as the manual requires.
-- **Test:** `TestAShardWithOldDisksNeverServes` covers the reminder, and not this way of coming by old rows.
+- **Fixed for managers, wherever a member knows better:** The leader logs each recovery with its term, and names it as part of the cluster's identity. Nodes, store servers and
+  the command keep that on disk, and refuse a leader that lacks it. The count of recoveries alone was not enough, since the pair takes the recovered term from the third
+  manager once it can reach that. The cost is that managers whose disks all go back to before a recovery must be restored.
+- **What is left:** Members that were cut off with the witness, from before the recovery, obey the pair. For them too the two histories are alike.
+  A shard that the recovered managers have reached refuses their writes.
+- **Rejected on paper:** A token could last for a set time, and `recover` could wait that out. A restart that took longer would then need a `recover` although
+  nothing was lost, and every recovery would last longer than the longest restart.
+- **Test:** `TestMembersRefuseManagersFromBeforeARecovery` and `TestAMemberRefusesALeaderThatLacksARecovery` cover the managers. `TestAShardWithOldDisksNeverServes` covers the reminder, and not this way of coming by old rows.
 
 `TestAWitnessThatARecoveryLeftOutHonoursNoToken` shows what stays open, as an expected failure.

@@ -23,6 +23,8 @@ import (
 //   - They have most of the addresses of the member's managers, so those cannot be running.
 //   - The member's credential file has been corrected to list them.
 //   - They were restored from the same lineage with --take-over, and have never been seen to run beside the member's managers.
+//
+// Managers that a recovery left out may run on, and form a group with an old disk. So a member also refuses a leader whose log lacks a recovery that it knows of.
 
 // silentAfter is how long a server's managers go unheard before it believes that they may have stopped.
 const silentAfter = 3 * time.Second
@@ -111,6 +113,8 @@ func (h *Home) Admit(caller pki.Role, theirs pki.Cluster) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	switch {
+	case theirs.ID == h.tie.ID && caller == pki.Manager:
+		return h.check(theirs)
 	case theirs.ID == h.tie.ID:
 		return nil
 	case caller == pki.Manager:
@@ -177,6 +181,10 @@ func (h *Home) NoteManagers(managers []string) {
 
 func (h *Home) check(theirs pki.Cluster) error {
 	own := h.tie
+	if theirs.ID == own.ID && theirs.Lineage != 0 && !theirs.Recovery.Follows(own.Recovery) {
+		return fmt.Errorf("the leader of %s has a log from before the last `placewell recover`, so it counts as %w; stop the managers that were "+
+			"named as lost, and recover again or restore the managers", strings.Join(theirs.Managers, ","), ErrOtherCluster)
+	}
 	if theirs.ID == 0 || own.ID == 0 || theirs.ID == own.ID {
 		return nil
 	}

@@ -135,3 +135,21 @@ func TestManagersSignForAMemberOfTheirFormerCluster(t *testing.T) {
 	defer server.Close()
 	must.Have(Member{Name: "node", File: File{Managers: []string{listener.Addr().String()}}}.ask(t.Context(), node, pki.Process))(t)
 }
+
+func TestAMemberRefusesALeaderThatLacksARecovery(t *testing.T) {
+	t.Parallel()
+	after := func(epoch, term uint64) pki.Cluster {
+		c := production
+		c.Recovery = pki.Recovery{Epoch: epoch, Term: term}
+		return c
+	}
+	dir, follower := t.TempDir(), pki.Cluster{ID: production.ID, Managers: production.Managers}
+	h := openHome(t, dir, production.Managers)
+	must.Pass(t, errors.Join(h.Hear(production), h.Hear(after(1, 10)), h.Admit(pki.Manager, follower), h.Admit(pki.Node, production)))
+	h = openHome(t, dir, production.Managers)
+	wantRefusal(t, "its poll", h.Hear(production))
+	wantRefusal(t, "its connection", h.Admit(pki.Manager, production))
+	wantRefusal(t, "its answer", h.Meet(production, true))
+	wantRefusal(t, "one that has only caught the recovery's term", h.Meet(after(1, 12), true))
+	must.Pass(t, h.Meet(after(2, 20), true))
+}

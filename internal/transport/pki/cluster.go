@@ -10,9 +10,23 @@ type Cluster struct {
 	Lineage uint64 `cbor:",omitempty" json:"lineage"`
 	// Heir means that an operator has said that this cluster takes the place of the others of its lineage.
 	Heir bool `cbor:",omitempty" json:"heir,omitempty"`
+	// Recovery is the last that the leader's log has.
+	Recovery Recovery `cbor:",omitzero" json:"recovery,omitzero"`
 	// Managers lists the members of the group, and Spares the spare managers.
 	Managers []string `cbor:",omitempty" json:"managers"`
 	Spares   []string `cbor:",omitempty" json:"-"`
+}
+
+// A Recovery is a point at which an operator let the managers go on without some of their disks.
+// Epoch counts those, and Term is that of the leader that logged it.
+type Recovery struct {
+	Epoch uint64 `json:"epoch"`
+	Term  uint64 `json:"term"`
+}
+
+// Follows reports whether r is the given recovery, or a later one.
+func (r Recovery) Follows(known Recovery) bool {
+	return known.Epoch == 0 || r == known || r.Epoch > known.Epoch
 }
 
 // A Membership is a credential holder's tie to one Cluster.
