@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -23,8 +24,9 @@ type session struct {
 	*leaderState
 	link *fleet.Link
 	// told is closed once the node has said who it is.
-	told     chan struct{}
-	toldOnce sync.Once
+	told        chan struct{}
+	toldOnce    sync.Once
+	hasReported atomic.Bool
 }
 
 // acceptNode serves a node's connection, which may have opened long before this
@@ -191,12 +193,17 @@ func (s *session) report(_ context.Context, report control.Report) (control.None
 	s.link.Measure(report)
 	s.traffic.AddTurnedAway(time.Now(), report.TurnedAway)
 	_, placers := s.running()
-	for _, p := range placers {
-		p.observe(machine.Name, report)
+	// A first report also has the traffic of the time without a leader, so it shows no rate.
+	count := s.traffic.AddEarlier
+	if s.hasReported.Swap(true) {
+		count = s.traffic.Add
+		for _, p := range placers {
+			p.observe(machine.Name, report)
+		}
 	}
 	for _, profile := range report.Profiles {
 		if release := s.releaseOf(profile.Version); release != nil {
-			s.traffic.Add(time.Now(), &release.Program, profile)
+			count(time.Now(), &release.Program, profile)
 		}
 	}
 	s.traffic.SetWaiting(time.Now(), machine.Name, report)

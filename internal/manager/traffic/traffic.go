@@ -42,13 +42,24 @@ type route struct {
 
 type counts struct {
 	requests, failed, remote, hops uint64
-	outcomes                       map[string]uint64
-	statuses                       control.Statuses
-	latency                        [control.LatencyBuckets]uint64
+	// earlier counts those of the requests that ended at an unknown time before their report.
+	earlier  uint64
+	outcomes map[string]uint64
+	statuses control.Statuses
+	latency  [control.LatencyBuckets]uint64
 }
 
 // Add counts a profile of a version that runs program.
 func (m *Meter) Add(now time.Time, program *control.Program, profile control.Profile) {
+	m.add(now, program, profile, false)
+}
+
+// AddEarlier is Add for a profile that covers an unknown time. Its requests count in no rate.
+func (m *Meter) AddEarlier(now time.Time, program *control.Program, profile control.Profile) {
+	m.add(now, program, profile, true)
+}
+
+func (m *Meter) add(now time.Time, program *control.Program, profile control.Profile, earlier bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.roll(now)
@@ -70,6 +81,9 @@ func (m *Meter) Add(now time.Time, program *control.Program, profile control.Pro
 			c.failed += failed
 			c.add(t.Requests, t.Hops, t.Outcomes, t.Latency)
 			c.statuses.Add(t.Statuses)
+			if earlier {
+				c.earlier += t.Requests
+			}
 		})
 		if t.Outside != nil {
 			m.route(program, t.Route).times.sums(now).outside.Add(*t.Outside)
@@ -196,11 +210,12 @@ func (r route) recent(over time.Duration) admin.Recent {
 		sum.add(c.requests, c.hops, c.outcomes, c.latency[:])
 		sum.remote += c.remote
 		sum.failed += c.failed
+		sum.earlier += c.earlier
 		sum.statuses.Add(c.statuses)
 	}
 	seconds := max(over, time.Second).Seconds()
 	return admin.Recent{
-		Seconds: seconds, PerSecond: float64(sum.requests) / seconds, Failed: sum.failed,
+		Seconds: seconds, PerSecond: float64(sum.requests-sum.earlier) / seconds, Failed: sum.failed,
 		P50MS: sum.quantile(0.5), P99MS: sum.quantile(0.99),
 		RemoteCalls: float64(sum.remote) / float64(max(sum.requests, 1)), Outcomes: sum.outcomes, Statuses: sum.statuses.ByClass(),
 	}
