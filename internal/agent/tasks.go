@@ -45,6 +45,9 @@ func RunTasks(ctx context.Context, kind *task.Kind, method *decl.Method) {
 			}
 			return 1
 		},
+		Skipped: func(text string) {
+			a.notices.Record(notice.Subject{Kind: "schedule_skipped", Module: a.moduleName(m.module), Job: kind.Name}, text)
+		},
 		Admit: a.config.Admit, Places: a.runners.placesOf(kind),
 		Attempt: func(ctx context.Context, t *queue.Task) (bool, error) {
 			started, err := a.attemptTask(ctx, e, m, kind, t)

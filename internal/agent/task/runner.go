@@ -56,6 +56,8 @@ type Runner struct {
 	Admit func(context.Context) (uint64, error)
 	// Attempt runs a task's function once. If it did not start that, its error says why.
 	Attempt func(context.Context, *queue.Task) (started bool, err error)
+	// Skipped is told when the schedule passes over some of its times.
+	Skipped func(text string)
 	// Places, if set, is shared with the replica's other runners of the kind. Its capacity is the Concurrency.
 	Places chan struct{}
 	// Driver is nil outside a test.

@@ -30,6 +30,7 @@ type fleet struct {
 
 	mu     sync.Mutex
 	starts []string
+	skips  []string
 }
 
 func withFleet(t *testing.T, body func(*fleet)) {
@@ -68,6 +69,11 @@ func (f *fleet) start(replicas int, version uint64, takes time.Duration) (stop f
 		r := &Runner{
 			Kind: &f.kind, Store: f, Session: session, Version: version, Log: slog.New(slog.DiscardHandler),
 			Replicas: func() int { return replicas }, Attempt: attempt,
+			Skipped: func(text string) {
+				f.mu.Lock()
+				defer f.mu.Unlock()
+				f.skips = append(f.skips, text)
+			},
 			Admit: func(context.Context) (uint64, error) { return max(version, f.cutTo.Load()), nil },
 		}
 		runners.Go(func() { r.Run(ctx) })
@@ -210,5 +216,10 @@ func TestAScheduleSendsOnlyTheLastOfTheTimesThatItMissed(t *testing.T) {
 		f.kind.Schedule = must.Have(ParseSchedule("*/2 * * * *", "UTC"))(f)
 		f.start(5, 3, 0)
 		f.expect(2*time.Minute, "chime-20000101T0204Z on v3")
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if len(f.skips) != 1 || !strings.Contains(f.skips[0], "from 2000-01-01T00:03:00Z until before 2000-01-01T01:02:00Z") {
+			f.Errorf("the skipped times were reported as %q", f.skips)
+		}
 	})
 }

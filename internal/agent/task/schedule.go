@@ -197,9 +197,9 @@ func (r *Runner) advanceSchedule(ctx context.Context, p progress, due time.Time)
 	return knewGeneration
 }
 
-// sendScheduled writes the record p by w, and with it sends one task, for the last of the times from due on that has come.
-func (r *Runner) sendScheduled(ctx context.Context, w kv.Write, p progress, due time.Time) error {
-	due = r.Schedule.lastUntil(due, p.sentUntil.Time())
+// sendScheduled writes the record p by w, and with it sends one task, for the last of the times from first on that has come.
+func (r *Runner) sendScheduled(ctx context.Context, w kv.Write, p progress, first time.Time) error {
+	due := r.Schedule.lastUntil(first, p.sentUntil.Time())
 	sent := kv.InstantOf(due)
 	if sent <= p.doubtUntil && p.generation != 0 {
 		sent = min(sent, p.generation-1)
@@ -212,6 +212,12 @@ func (r *Runner) sendScheduled(ctx context.Context, w kv.Write, p progress, due 
 		})
 		if !won {
 			return err
+		}
+		if !due.Equal(first) { // This comes before the commit, whose result may never be known.
+			text := fmt.Sprintf("the schedule skips its times from %s until before %s, since no replica could send them",
+				first.Format(time.RFC3339), due.Format(time.RFC3339))
+			r.Log.Warn(text, "task", r.Name)
+			r.Skipped(text)
 		}
 		// After a restore, the task may be sent again. It then has its old ID, and counts as restored.
 		return table.Send(ctx, r.Table, due, table.Sending{ID: scheduledID(r.Name, due), Sent: sent})
