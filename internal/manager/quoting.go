@@ -38,6 +38,9 @@ func markNotices(notices []notice.Notice) {
 			separator = "; "
 		case "undeclared_error":
 			separator = " "
+		case notice.KeyContended:
+			notices[i].Text = quotes.MarkString(n.Text)
+			continue
 		}
 		notices[i].Text = quotes.Mark(n.Text, separator)
 	}

@@ -7,6 +7,7 @@ package quotes
 import (
 	"encoding/base64"
 	"regexp"
+	"strconv"
 	"strings"
 
 	"github.com/placewell/placewell/internal/transport/pki"
@@ -33,6 +34,20 @@ func Mark(text, separator string) string {
 		return own
 	}
 	return own + separator + opening + theirs + closing
+}
+
+// MarkString makes a quote of the first Go string literal in text. One that was cut short lasts to the end.
+func MarkString(text string) string {
+	text = unmarked.Replace(text)
+	start := strings.IndexByte(text, '"')
+	if start < 0 {
+		return text
+	}
+	literal, err := strconv.QuotedPrefix(text[start:])
+	if err != nil {
+		literal = text[start:]
+	}
+	return text[:start] + opening + literal + closing + text[start+len(literal):]
 }
 
 // A Treatment returns what stands for the inside of a quote.
