@@ -47,6 +47,11 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "The continuous backup has a problem, such as bases or pruning that fail. Run `placewell status`."}
+      - alert: PlacewellBackupOff
+        expr: max(present_over_time(placewell_backup_problem[1d])) unless on() placewell_backup_problem
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "The continuous backup ran within the last day, and is now off. Unless that is meant, run `placewell backup start`."}
       - alert: PlacewellMemberDead
         expr: placewell_replica_member_healthy == 0
         for: 15m
