@@ -12,7 +12,9 @@
 //
 // Placement never changes what a call means. Arguments and results are copied,
 // and errors, panics, deadlines, cancellation and metadata behave the same
-// whether the other module is in this process or on another machine.
+// whether the other module is in this process or on another machine. Only limits
+// differ: a remote call's values are limited in size and its deadline may come early,
+// and a local method that ignores its context keeps its caller waiting.
 //
 // Shared data is in package state, and help for tests in package placewelltest.
 package placewell

@@ -63,9 +63,9 @@ var (
 	// matches, since that call did run; use Retryable to ask about the cause.
 	ErrRefused = outcome.ErrRefused
 	// ErrUnknown matches the error of a call or write that may have run, once.
-	// The request remembers it, whatever the program does with the error: if its
-	// handler then fails or answers with an error, the client is told unknown.
-	// Only a 4xx answer to a GET, HEAD or OPTIONS without a key stays done.
+	// The request remembers it, whatever the program does with the error: the client is
+	// told unknown, unless the handler calls Succeed and answers with a status below 400.
+	// An answer below 500 to a GET, HEAD or OPTIONS without a key also stays done.
 	ErrUnknown = outcome.ErrUnknown
 	// ErrPanicked matches the error of a call whose method panicked.
 	ErrPanicked = outcome.ErrPanicked

@@ -50,8 +50,9 @@ type Table[T any] struct{ *declaration }
 // MarshalBinary and UnmarshalBinary. Anything that would not come back as it
 // went in stops the program at start-up, with an error that names the field.
 //
-// A later version may add and remove fields: see Rest. Any other change, such as
-// a field's name, type or meaning, needs a conversion: see From.
+// A later version may add and remove fields: see Rest. A field is known by its stored
+// name, so one that is renamed with no tag is a new field, and empty. A change of a
+// field's type or meaning needs a conversion: see From.
 func NewTable[T any](name string, options ...Option) *Table[T] {
 	return &Table[T]{table.Declare(name, reflect.TypeFor[T](), gather(options))}
 }

@@ -29,7 +29,9 @@ serves and was not rolled back. It never goes back twice: if a rollback is under
 or serves, going further back needs a VERSION. --dry-run says what it would restore.
 
 The serving settings stay, apart from any that the earlier binary does not know.
-VERSION's own are restored with --with-settings, or if it has the same binary.
+One that only the earlier binary knows has its earlier value. If that lies in a
+list or map whose items have changed, the rollback is refused. VERSION's own
+settings are restored with --with-settings, or if it has the same binary.
 
 To undo a rollback, name the version that it left. That restores its settings too.`,
 		Args: cobra.MaximumNArgs(1),

@@ -12,9 +12,13 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/memory"
+	"github.com/placewell/placewell/state"
 )
 
+var seats = state.NewCounter("seats")
+
 var jobWrites = map[string]func(context.Context) error{
+	"Give":   func(ctx context.Context) error { return seats.Give(ctx, "k", 1) },
 	"Put":    write,
 	"Delete": func(ctx context.Context) error { return counts.Delete(ctx, "k") },
 	"Update": func(ctx context.Context) error {
