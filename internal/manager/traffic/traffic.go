@@ -75,8 +75,7 @@ func (m *Meter) add(now time.Time, program *control.Program, profile control.Pro
 	}
 	for _, t := range profile.Routes {
 		m.route(program, t.Route).last = now
-		// The second count is the larger only for a gateway that leaves out Done5xx.
-		failed := max(t.Requests-min(t.Outcomes["done"], t.Requests)+t.Done5xx, t.Statuses.ByClass()["5xx"])
+		failed := t.Requests - min(t.Outcomes["done"], t.Requests) + t.Done5xx
 		each(t.Route, func(c *counts) {
 			c.failed += failed
 			c.add(t.Requests, t.Hops, t.Outcomes, t.Latency)

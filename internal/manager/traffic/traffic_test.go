@@ -62,7 +62,6 @@ func TestFailuresAreTheUnionOfNotDoneAnd5xx(t *testing.T) {
 	for want, counted := range map[uint64]control.RouteTraffic{
 		40: {Statuses: control.Statuses{3: 20, 4: 20}, Done5xx: 20},
 		20: {Statuses: control.Statuses{4: 20}},
-		30: {Statuses: control.Statuses{4: 30}}, // from a gateway of v0.6.0
 	} {
 		var m Meter
 		now := time.Unix(1000, 0)
