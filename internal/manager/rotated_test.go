@@ -1,37 +1,47 @@
 package manager_test
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/placewell/placewell/internal/cluster/notice"
-	"github.com/placewell/placewell/internal/testing/knownbug"
+	"github.com/placewell/placewell/internal/manager/admin"
 )
 
-// rotateBadly deploys a bad release that also rotates a key. It returns the settings after its rollback, and the notice of those that were put back.
-func rotateBadly(t *testing.T, binary, before, after string) (settings, told string) {
+// deployOver deploys a binary and settings over a good version 2.
+func deployOver(t *testing.T, binary, before, after string) (*cluster, error) {
 	c := startCluster(t, 1, 3, shortLease)
-	good, bad := judged("m.key = 'leaked'\n"+before), judged("m.key = 'rotated'\n"+after)
+	good, bad := judged(before), judged(after)
 	bad.Release.Program.Settings = []string{"m.key", "m.mode", "m." + answers500, "m.peers.host"}
 	good.Release.Program.Settings = append([]string{"m.banner", "m.peers.port"}, bad.Release.Program.Settings...)
 	c.deploy("b1", good)
 	c.deploy("b2", good)
 	_, err := c.Deploy(t.Context(), c.binary(binary), bad, nil)
-	c.mentions(err, "runs the build of version 2")
+	return c, err
+}
+
+func (c *cluster) noticeText(kind string) string {
 	notices := c.status().Notices
-	if i := slices.IndexFunc(notices, func(n notice.Notice) bool { return n.Kind == "settings_put_back" }); i >= 0 {
-		told = notices[i].Text
+	if i := slices.IndexFunc(notices, func(n notice.Notice) bool { return n.Kind == kind }); i >= 0 {
+		return notices[i].Text
 	}
-	return string(must(c.Settings(t.Context()))(t).Text), told
+	return ""
+}
+
+// rotateBadly deploys a bad release that also rotates a key. It returns the settings after its rollback, and the notice of those that were put back.
+func rotateBadly(t *testing.T, binary, before, after string) (settings, told string) {
+	c, err := deployOver(t, binary, "m.key = 'leaked'\n"+before, "m.key = 'rotated'\n"+after)
+	c.mentions(err, "runs the build of version 2")
+	return string(must(c.Settings(t.Context()))(t).Text), c.noticeText("settings_put_back")
 }
 
 func TestAnAutomaticRollbackPutsBackNoMoreSettingsThanItMust(t *testing.T) {
 	const badFlag = "m.'" + answers500 + "' = true"
 	for name, release := range map[string]struct{ binary, before, after, back string }{
 		"a setting is removed":              {brokenBinary, "m.banner = 'hello'", "", "hello"},
-		"a list cannot be matched":          {brokenBinary, "m.peers = [{host = 'a', port = 1}]", "m.peers = [{host = 'b'}]", "port"},
+		"a list cannot be matched":          {brokenBinary, "m.peers = [{host = 'a', port = 1}]", "m.peers = [{host = 'a'}, {host = 'b'}]", "port"},
+		"an added text is the fault":        {"b3", "", "m.mode = '" + answers500 + "'", ""},
 		"a flag is the fault":               {"b2", "", badFlag, ""},
 		"a flag is the fault of two builds": {"b3", "", badFlag, ""},
 	} {
@@ -47,14 +57,27 @@ func TestAnAutomaticRollbackPutsBackNoMoreSettingsThanItMust(t *testing.T) {
 }
 
 func TestAKeyStaysRotatedWhenAnotherTextIsTheFault(t *testing.T) {
-	simulate(t, func(t *testing.T) {
-		var revived error
-		settings, told := rotateBadly(t, "b2", "m.mode = 'works'", "m.mode = '"+answers500+"'")
-		if strings.Contains(settings, "leaked") {
-			if revived = errors.New("the leaked key is back"); !strings.Contains(told, "m.key, m.mode") {
-				t.Errorf("the notice is %q", told)
-			}
-		}
-		knownbug.Expect(t, "bad-text-setting-revives-rotated-key", revived)
-	})
+	for name, release := range map[string]struct{ binary, before, after string }{
+		"with the same binary":            {"b2", "m.key = 'leaked'\nm.mode = 'works'", "m.key = 'new'\nm.mode = '" + answers500 + "'"},
+		"with another binary":             {"b3", "m.key = 'leaked'\nm.mode = 'works'", "m.key = 'new'\nm.mode = '" + answers500 + "'"},
+		"the key itself fails requests":   {"b2", "m.key = 'leaked'", "m.key = '" + answers500 + "'"},
+		"the earlier binary rejects it":   {brokenBinary, "m.key = 'leaked'", "m.key = '" + needsBroken + "'"},
+		"it was removed from a list":      {"b2", "m.key = ['a', 'leaked']", "m.key = ['a', '" + answers500 + "']"},
+		"it was the key of a map":         {"b2", "m.key = {leaked = 1}", "m.key = {'" + answers500 + "' = 1}"},
+		"its item can be matched no more": {brokenBinary, "m.peers = [{host = 'leaked', port = 1}]", "m.peers = [{host = 'new'}]"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				c, err := deployOver(t, release.binary, release.before, release.after)
+				c.mentions(err, "run `placewell rollback 2 --with-settings`")
+				c.equal(strings.Contains(err.Error(), "it was rolled back"), false)
+				c.equal(strings.Contains(string(must(c.Settings(t.Context()))(t).Text), "leaked"), false)
+				c.equal(c.noticeText("bad_release_serves") != "", true)
+
+				must(c.Rollback(t.Context(), admin.Deploy{To: 2, WithSettings: true}, nil))(t)
+				c.equal(string(must(c.Settings(t.Context()))(t).Text), release.before)
+				c.equal(c.noticeText("bad_release_serves"), "")
+			})
+		})
+	}
 }

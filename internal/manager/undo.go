@@ -10,18 +10,20 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/manager/judge"
 	"github.com/placewell/placewell/internal/manager/rollout"
 )
 
 // The runtime's rollback of a bad version keeps the serving settings, as an operator's does, since one may be a rotated key. If they differ
 // from the earlier ones, they may be the fault, so that rollback is judged too. Only once the earlier binary has failed with them do
 // earlier values return, in as many rollbacks as it takes: first those that it rejects, then those that hold no text, and last the rest.
+// A text that was replaced or removed never returns. A revoked key fails requests just as a mistyped one does, so only an operator can tell.
 
 // undo queues the rollback of a version that was judged bad. The caller holds r.deciding.
 func (r *leaderState) undo(state *rollout.State, bad rollout.Rollout) (*rollout.State, *control.Release, error) {
 	return r.queueUndo(state, bad, cmp.Or(bad.Target, state.Earlier[len(state.Earlier)-1].Origin), func(serving, earlier *control.Release) ([]byte, error) {
 		if serving.Binary == earlier.Binary {
-			return stepBack(serving, earlier, nil)
+			return stepBack(serving, serving, earlier, nil)
 		}
 		text, _, err := admin.Carry(serving, earlier)
 		return text, err
@@ -34,8 +36,8 @@ func (r *leaderState) undoAgain(dropped *rollout.State, failed rollout.Rollout, 
 	if !undoesWithKeptSettings(dropped, failed) || dropped.Find(failed.ID).Phase != rollout.Dropped {
 		return dropped, nil
 	}
-	next, added, err := r.queueUndo(dropped, failed, failed.Target, func(_, earlier *control.Release) ([]byte, error) {
-		return stepBack(r.release(failed.Build.Origin), earlier, rejected)
+	next, added, err := r.queueUndo(dropped, failed, failed.Target, func(serving, earlier *control.Release) ([]byte, error) {
+		return stepBack(serving, r.release(failed.Build.Origin), earlier, rejected)
 	})
 	if err != nil {
 		r.Logger.Warn("cannot roll back with the earlier settings", "version", dropped.Serving.Version, "cause", err)
@@ -49,14 +51,16 @@ func undoesWithKeptSettings(state *rollout.State, r rollout.Rollout) bool {
 }
 
 // stepBack returns the settings to try once the earlier binary has failed with those of tried.
-func stepBack(tried, earlier *control.Release, rejected []string) ([]byte, error) {
-	if rejected == nil {
-		_, rejected = admin.DifferingByText(tried.Config, earlier.Config, earlier.Program.Settings)
+func stepBack(serving, tried, earlier *control.Release, rejected []string) ([]byte, error) {
+	texts, others := admin.DifferingByText(tried.Config, earlier.Config, earlier.Program.Settings)
+	withdrawn := admin.Withdrawn(serving, earlier.Config, earlier.Program.Settings)
+	added := slices.DeleteFunc(texts, func(name string) bool { return slices.Contains(withdrawn, name) })
+	for _, names := range [][]string{rejected, others, added} {
+		if len(names) > 0 {
+			return admin.PutBack(tried.Config, earlier.Config, names)
+		}
 	}
-	if rejected == nil {
-		return earlier.Config, nil
-	}
-	return admin.PutBack(tried.Config, earlier.Config, rejected)
+	return earlier.Config, nil
 }
 
 // queueUndo queues a rollback of the version that serves, which is judged as the last rollout was if it keeps any setting.
@@ -72,6 +76,10 @@ func (r *leaderState) queueUndo(
 	if err != nil {
 		return nil, nil, err
 	}
+	if names := admin.Withdrawn(serving, a.release.Config, slices.Concat(serving.Program.Settings, a.release.Program.Settings)); names != nil {
+		return nil, nil, fmt.Errorf("the earlier value of %.*s may be a key that you have revoked; if it is not, run `placewell rollback %d --with-settings`",
+			maxNote, strings.Join(names, ", "), target)
+	}
 	a.request.Note.Revived = fmt.Sprintf("%.*s", maxNote, strings.Join(admin.Revived(serving, &a.release), ", "))
 	next, err := state.Submit(a.request, time.Now())
 	if err != nil || a.request.Build.Origin == 0 {
@@ -79,6 +87,18 @@ func (r *leaderState) queueUndo(
 	}
 	a.release.Version = next.Last
 	return next.Watch(next.Last, last.JudgeFor), &a.release, nil
+}
+
+// stranded tells of a version that was judged bad, and that nothing is about to replace.
+func stranded(state *rollout.State) []notice.Notice {
+	follows := func(r rollout.Rollout) bool { return r.Version > state.Serving.Version && r.Phase != rollout.Dropped }
+	for _, r := range state.Rollouts {
+		if r.Version == state.Serving.Version && r.Verdict == string(judge.Bad) && !slices.ContainsFunc(state.Rollouts, follows) {
+			return []notice.Notice{{Subject: notice.Subject{Kind: "bad_release_serves"}, Since: r.Cut, Text: fmt.Sprintf(
+				"Version %d was judged bad, and the runtime cannot roll it back. `placewell history` says why. Deploy a fix, or roll back by hand.", r.Version)}}
+		}
+	}
+	return nil
 }
 
 // revivals tells of the texts that the runtime has put back since an operator last chose what serves.
@@ -100,7 +120,7 @@ func revivals(state *rollout.State) []notice.Notice {
 		return nil
 	}
 	return []notice.Notice{{Subject: notice.Subject{Kind: "settings_put_back"}, Since: since, Text: fmt.Sprintf(
-		"An automatic rollback has put back the earlier value of %s. If that is a key which you had rotated, deploy the new one again.", strings.Join(names, ", "))}}
+		"An automatic rollback has taken out what a deploy added to %s. If that kept anyone out, deploy it again.", strings.Join(names, ", "))}}
 }
 
 // undoRequest has no AllowBreaking, so Submit refuses a build that could not read what the bad one writes.

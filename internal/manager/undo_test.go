@@ -31,22 +31,22 @@ func TestAnAutomaticRollbackKeepsARotatedKey(t *testing.T) {
 func TestEarlierSettingsReturnOnceTheLaterHaveFailedWithTheEarlierBinary(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		c := startCluster(t, 1, 3, shortLease)
-		c.deploy("b1", judgedWithSettings("m.mode = 'works'"))
-		good := c.deploy("b2", judgedWithSettings("m.mode = 'works'"))
+		c.deploy("b1", judgedWithSettings("m.mode = ''"))
+		good := c.deploy("b2", judgedWithSettings("m.mode = ''"))
 		_, err := c.deployBad(judgedWithSettings("m.mode = '"+answers500+"'"), nil)
 		c.mentions(err, "version 5 runs the build of version 2\nsettings: changes m.mode")
 		c.allAdmit(5)
 		rollouts := c.status().Rollouts
 		c.equal([]any{rollouts[3].Binary, rollouts[3].Verdict, rollouts[4].Binary}, []any{good.Binary, admin.Bad, good.Binary})
-		c.equal(string(must(c.Settings(t.Context()))(t).Text), "m.mode = 'works'")
+		c.equal(string(must(c.Settings(t.Context()))(t).Text), "m.mode = ''")
 	})
 }
 
 // Each of these releases is bad, and has settings that the earlier binary cannot run with.
 func TestABadReleaseIsUndoneEvenIfItsSettingsCannotStay(t *testing.T) {
 	for name, settings := range map[string]struct{ before, after string }{
-		"a value that the earlier binary rejects": {"m.mode = 'works'", "m.mode = '" + needsBroken + "'"},
-		"an item of which it knows more":          {"m.peers = [{host = 'a', port = 1}]", "m.peers = [{host = 'b'}, {host = 'c'}]"},
+		"a value that the earlier binary rejects": {"m.mode = ''", "m.mode = '" + needsBroken + "'"},
+		"an item of which it knows more":          {"m.peers = [{host = 'a', port = 1}]", "m.peers = [{host = 'a'}, {host = 'c'}]"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T) {

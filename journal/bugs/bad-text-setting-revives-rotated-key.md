@@ -1,10 +1,13 @@
-# A bad text setting takes a rotated key back with it
+# A bad text setting took a rotated key back with it
 
-This bug is open. It is what remains of [an earlier one](automatic-rollback-revives-rotated-key.md).
+This is what remained of [an earlier bug](automatic-rollback-revives-rotated-key.md).
 
 - **Found by:** the model that fixed that one.
-- **How it shows:** A deploy rotates a key, and its settings fail with the earlier binary even once their flags and numbers have gone back. The runtime then puts back every text, and the key with them. The notice `settings_put_back` names them.
-- **Two histories that it cannot tell apart:** In both, a deploy changes `api.key` and most requests then get 403. In one the new key has a typing mistake, and the promise to roll back a bad release wants the old key. In the other the old key had leaked, and the requests are the thief's.
-- **Not taken:** Never putting a text back would leave a wrong address or password serving until an operator came. Trying the texts one by one would revive the key for the length of a watch. A mark on secret settings would tell the runtime, but is a new feature, and protects only those who use it.
-- **Meanwhile:** A deploy with `--judge-for 0` is never rolled back by the runtime.
-- **Test:** `TestAKeyStaysRotatedWhenAnotherTextIsTheFault`, as an expected failure.
+- **How it showed:** A deploy rotated a key, and its settings failed with the earlier binary even once their flags and numbers had gone back. The runtime then put back every text, and the key with them.
+- **Cause:** The runtime guessed between two histories. In both, a deploy changes `api.key` and most requests then get 403. In one the new key has a typing mistake. In the other the old key had leaked, and the requests are the thief's.
+- **Fix:** It refuses to guess. One check, on the settings of every automatic rollback, lets no text return that the serving settings have replaced or removed. That covers items of lists and keys of maps. `deploy` names the command that goes back by hand, and the notice `bad_release_serves` lasts until someone acts.
+- **The same mistake elsewhere:** A key also returned if the earlier binary rejected the new one, or if it lay in a list whose items could not be matched. The check covers both.
+- **Not taken:** Trying the texts one by one would revive the key for the length of a watch. A mark on secret settings would be a new feature, and protect only those who use it.
+- **Cost:** Availability. A wrong address or password serves until an operator comes, and so does a bad binary whose changed text the earlier one rejects.
+- **What still goes back:** Numbers, flags, and texts that a deploy only added, which uncovers the binary's own default.
+- **Test:** `TestAKeyStaysRotatedWhenAnotherTextIsTheFault`. It was seen to fail without the fix, and passed 20 times under load.

@@ -102,6 +102,9 @@ func (c *Client) roll(
 	if err != nil {
 		return r, fmt.Errorf("%w\nits rollback has not succeeded: %w", bad, err)
 	}
+	if back.Verdict == Bad {
+		return r, fmt.Errorf("%w\nversion %d, which has its settings and the build of version %d, is bad too and STILL SERVES: %s", bad, back.Version, back.Restores, back.Evidence)
+	}
 	return r, fmt.Errorf("%w\nit was rolled back: version %d runs the build of version %d\nsettings: %s",
 		bad, back.Version, back.Restores, cmp.Or(back.Settings, "no change"))
 }

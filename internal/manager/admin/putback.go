@@ -3,6 +3,7 @@ package admin
 import (
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -70,4 +71,52 @@ func Revived(serving, rollback *control.Release) []string {
 		module, setting, _ := strings.Cut(name, ".")
 		return knownTo(serving).child(module).child(setting) == nil || knownTo(rollback).child(module).child(setting) == nil
 	})
+}
+
+// Withdrawn names the settings in which a file has a text that the serving one has since replaced or removed, as it would a leaked key.
+// What the serving binary does not know does not count, since it had to be removed.
+func Withdrawn(serving *control.Release, file []byte, listed []string) (names []string) {
+	now := flatten(serving.Config, listed...)
+	for name, then := range flatten(file, listed...) {
+		module, setting, _ := strings.Cut(name, ".")
+		k := knownTo(serving).child(module)
+		if setting != "*" {
+			k = k.child(setting)
+		}
+		kept := k.texts("", now[name])
+		if slices.ContainsFunc(k.texts("", then), func(text string) bool { return !slices.Contains(kept, text) }) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// texts returns each text and each key of a map that is known within a value, after its path.
+func (k known) texts(path string, value any) (all []string) {
+	if k == nil {
+		return nil
+	}
+	switch value := value.(type) {
+	case given:
+		return k.texts(path, value.value)
+	case []any:
+		for _, item := range value {
+			all = append(all, k.texts(path, item)...)
+		}
+	case map[string]any:
+		for key, inner := range value {
+			below := path + strconv.Quote(strings.ToLower(key))
+			if len(k) == 0 || k["*"] != nil {
+				below = path + strconv.Quote(key)
+				all = append(all, below)
+			}
+			all = append(all, k.child(key).texts(below, inner)...)
+		}
+	case string:
+		if value != "" && holdsText(value) {
+			return []string{path + "=" + value}
+		}
+	}
+	return all
 }
