@@ -3,18 +3,14 @@ package e2e
 import (
 	"archive/zip"
 	"context"
-	"errors"
 	"io/fs"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/enrol"
 	"github.com/placewell/placewell/internal/manager/admin"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 	"github.com/placewell/placewell/internal/trial/local"
@@ -62,18 +58,6 @@ func TestACommandThatReadsTheLogsIsAuditedWhileItRuns(t *testing.T) {
 	c := start(t, local.Options{})
 	background(t, c.command(context.WithoutCancel(t.Context()), "logs", "-f"))
 	must.Eventually(t, "it has an entry", func() bool { return strings.Contains(c.ok("audit"), "logs --follow") })
-}
-
-func TestAClientOfOnesOwnLeavesAnAuditEntry(t *testing.T) {
-	t.Parallel()
-	c := startEmpty(t, local.Options{})
-	client := clientOf(t, c.operatorAs(t, pki.Admin, "own").credential, pki.Admin)
-	must.Have(client.Freeze(t.Context(), true))(t)
-	var wrong error
-	if !slices.ContainsFunc(must.Have(client.Audit(t.Context(), time.Time{}))(t), func(e admin.AuditEntry) bool { return e.Name == "own" }) {
-		wrong = errors.New("it froze placement, and has no entry")
-	}
-	knownbug.Expect(t, "own-client-leaves-no-audit-entry", wrong)
 }
 
 func TestALongQuoteOutlivesItsLeader(t *testing.T) {

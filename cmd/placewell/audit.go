@@ -52,12 +52,19 @@ func auditCommand() *cobra.Command {
 }
 
 func showAudit(out io.Writer, entries []admin.AuditEntry) {
-	t := newTable(out, "TIME", "ROLE", "NAME", "RESULT", "COMMAND")
+	t := newTable(out, "TIME", "ROLE", "NAME", "RESULT", "COMMAND", "ASKED")
 	for _, e := range entries {
-		t.row(e.Time.UTC().Format(time.RFC3339), string(e.Role), e.Name, cmp.Or(string(e.Result), "-"), e.Command)
+		var deeds []string
+		for _, d := range e.Deeds {
+			deeds = append(deeds, d.Text)
+		}
+		t.row(e.Time.UTC().Format(time.RFC3339), string(e.Role), e.Name, cell(string(e.Result)), cell(e.Command), cell(strings.Join(deeds, "; ")))
 	}
 	t.end()
 }
+
+// cell keeps a client's text from passing for another cell or row.
+func cell(text string) string { return cmp.Or(strings.Join(strings.Fields(text), " "), "-") }
 
 // audited runs a command, with an entry in the audit log unless a viewer could run it.
 func (o operator) audited(cmd *cobra.Command, run func(context.Context, operator) error) (err error) {

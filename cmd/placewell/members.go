@@ -28,6 +28,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/presence"
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/manager"
+	"github.com/placewell/placewell/internal/manager/auditlog"
 	"github.com/placewell/placewell/internal/manager/heal"
 	"github.com/placewell/placewell/internal/manager/rollout"
 	"github.com/placewell/placewell/internal/store"
@@ -263,12 +264,16 @@ func storeCommand() *cobra.Command {
 		if err := blocklist.CatchUp(cmd.Context(), dialer, m.Managers()); err != nil {
 			return err
 		}
+		register := func(server *rpc.Server) {
+			blocklist.Serve(server)
+			server.Witness = auditlog.NewWitness(cmd.Context(), slog.Default(), auditlog.ToLeader(dialer, m.Managers)).See
+		}
 		garbage.Limit() // Most of a large shard's heap is its filter of keys, which has no pointers.
 		return m.runReplica(cmd.Context(), shardDir, *replicas, dialer, func(ctx context.Context, group []string, agent *presence.Agent) error {
 			return store.Run(ctx, store.Config{
 				Dir: filepath.Join(m.Dir, shardDir), Listener: m.listener, Address: m.address, Replicas: group, Postgres: database,
 				PostgresNoFailover: *noFailover, CacheBytes: int64(*cache) * mib, Metrics: m.metrics,
-				Credential: credential, Dialer: dialer, Register: blocklist.Serve, Announce: agent.Start, Vacate: agent.Vacate,
+				Credential: credential, Dialer: dialer, Register: register, Announce: agent.Start, Vacate: agent.Vacate,
 			})
 		})
 	})

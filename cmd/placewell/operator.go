@@ -101,7 +101,7 @@ func connect(path string) (*admin.Client, error) {
 	if ended := credential.Expires(); time.Now().After(ended) {
 		return nil, fmt.Errorf("%s expired on %s; make another with `placewell credential %s`", path, ended.Format(time.DateOnly), file.Role)
 	}
-	return &admin.Client{Dialer: &rpc.Dialer{Credential: credential}, Managers: file.Managers}, nil
+	return &admin.Client{Dialer: &rpc.Dialer{Credential: credential, Run: rand.Uint64()}, Managers: file.Managers}, nil
 }
 
 // report says what was done, unless there is an error to return instead.

@@ -142,6 +142,7 @@ func Run(ctx context.Context, config Config) error {
 		return m.acceptNode(conn, peer)
 	})
 	server.Handle(admin.Service, pki.Operators(), m.acceptOperator())
+	m.serveAudit(ctx, server)
 	server.Handle(binariesService, []pki.Role{pki.Manager}, m.binaryHolder().Accept)
 	counts := rpc.NewMux()
 	lease.Count.Handle(counts, m.ownCountdown)

@@ -6,7 +6,9 @@ import (
 
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/auditlog"
+	"github.com/placewell/placewell/internal/manager/finder"
 	"github.com/placewell/placewell/internal/manager/quotes"
+	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -41,7 +43,7 @@ func (r *leaderState) beginCommand(ctx context.Context, line string) (uint64, er
 	author := operatorOf(ctx)
 	r.deciding.Lock()
 	defer r.deciding.Unlock()
-	number, writes, err := auditlog.Begin(r.group.State(), admin.AuditEntry{Time: time.Now(), Role: author.Role, Name: author.Name, Command: line})
+	number, writes, err := auditlog.Begin(r.group.State(), admin.AuditEntry{Time: time.Now(), Role: author.Role, Name: author.Name, Run: author.Run, Command: line})
 	if err != nil {
 		return 0, err
 	}
@@ -57,4 +59,48 @@ func (r *leaderState) endCommand(ctx context.Context, ended admin.AuditEntry) (n
 		return none, err
 	}
 	return none, r.commit(write)
+}
+
+// serveAudit has the deeds that operators ask of this manager logged, and takes the reports of other servers.
+func (m *manager) serveAudit(ctx context.Context, server *rpc.Server) {
+	mux := rpc.NewMux()
+	finder.OpLeader.Handle(mux, m.whoLeads)
+	m.tunnels.Handle(mux)
+	auditlog.OpReport.Handle(mux, func(_ context.Context, report auditlog.Report) (struct{}, error) { return struct{}{}, m.record(report) })
+	server.Handle(auditlog.Service, []pki.Role{pki.Manager, pki.Store, pki.Node}, mux.Accept)
+
+	witness := auditlog.NewWitness(ctx, m.Logger, func(ctx context.Context, report auditlog.Report) error {
+		if leader := m.followed(); leader != "" {
+			_, err := auditlog.OpReport.CallOnce(ctx, m.Dialer, leader, rpc.Target{Role: pki.Manager, Service: auditlog.Service}, report)
+			return err
+		}
+		return m.record(report)
+	})
+	server.Witness = func(ctx context.Context, call rpc.OperatorCall) error {
+		if call.Service != admin.Service {
+			return witness.See(ctx, call)
+		}
+		if report := auditlog.ReportOf(call); report.Text != "" { // Only the leader does these, so none need go on unlogged.
+			return m.record(report)
+		}
+		return nil
+	}
+}
+
+// record puts a report in the audit log, if this manager leads.
+func (m *manager) record(report auditlog.Report) error {
+	r, err := m.leading()
+	if err != nil {
+		return err
+	}
+	r.deciding.Lock()
+	defer r.deciding.Unlock()
+	writes, err := auditlog.Record(r.group.State(), report, time.Now())
+	if err != nil || writes == nil {
+		return err
+	}
+	if err = r.commit(writes...); err == nil {
+		r.Logger.Info("deed", "role", report.Role, "name", report.Name, "text", report.Text)
+	}
+	return err
 }

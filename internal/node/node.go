@@ -32,6 +32,7 @@ import (
 	"github.com/placewell/placewell/internal/gateway/express"
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/gateway/overload"
+	"github.com/placewell/placewell/internal/manager/auditlog"
 	"github.com/placewell/placewell/internal/manager/finder"
 	"github.com/placewell/placewell/internal/node/leasing"
 	"github.com/placewell/placewell/internal/node/logbook"
@@ -153,6 +154,7 @@ func Run(ctx context.Context, config Config) error {
 	config.Metrics.Add(n.measure)
 	n.addProgramMetrics(config.Metrics)
 	members := &rpc.Server{Credential: credential, Incarnation: config.Machine.Incarnation}
+	members.Witness = auditlog.NewWitness(ctx, slog.Default(), auditlog.ToLeader(n.dialer, config.Member.Managers)).See
 	reach.Serve(members, n.dialer)
 	n.reach = reach.Checker{Dialer: n.dialer, Server: members, Listen: n.supervisor.ListenForPeers, Changed: n.noteReach}
 	blobs.ServeDownloads(members)

@@ -1,7 +1,9 @@
-# A rewritten client leaves no true audit entry (open)
+# A rewritten client left no true audit entry
 
-The manual admits it, as a model that read it noted. The `placewell` command asks for its own entry, and the managers serve an operation without one.
-
-No fix has been tried yet. The managers could log each operation themselves, but store servers and nodes also serve operators, and have no log.
-
-Test: `TestAClientOfOnesOwnLeavesAnAuditEntry`, as an expected failure.
+- **Found by:** a model that read the manual, which admitted it.
+- **How it showed:** A client of one's own froze placement, and the log had no entry. It could as well have read or written records, or given false words.
+- **Cause:** The `placewell` command asked for its own entry, and every server worked without one.
+- **Fix:** The rpc server shows each call of an operator to a witness before it runs. The witness describes the call from its bytes, and has the leading manager log that. A call that no table names is logged by its number, so a new operation cannot be forgotten. A command's connections share a random number, which puts its deeds in one entry. A false number only moves them to another entry of the same credential.
+- **Without managers:** The leader's own commands fail if they cannot be logged. Other servers print the deed, go on after a second, and keep trying to report it. If one stops first, only its output has the deed. Refusing would end backups, logs and recoveries just when they are needed.
+- **Cost:** One more commit of the managers for each kind of request in a command. A leader of v0.7.0 takes no reports, and drops the deeds of an entry that it ends.
+- **Tests:** `TestAClientOfOnesOwnLeavesAnAuditEntry`, which was seen to fail without the fix, and `TestADeedWaitsForItsEntryUnlessTheManagersAreAway`. Each passed 20 times under load.

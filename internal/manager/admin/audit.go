@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/placewell/placewell/internal/transport/pki"
@@ -32,12 +33,27 @@ const (
 
 // AuditEntry is one command in the audit log. Its time is the leading manager's, and its role and name are the credential's.
 type AuditEntry struct {
-	Number  uint64    `json:"number"`
-	Time    time.Time `json:"time"`
-	Role    pki.Role  `json:"role"`
-	Name    string    `json:"name"`
-	Command string    `json:"command"`
-	Result  Result    `json:"result,omitempty"`
+	Number uint64    `json:"number"`
+	Time   time.Time `json:"time"`
+	Role   pki.Role  `json:"role"`
+	Name   string    `json:"name"`
+	// Command and Result are what the client has said, if anything.
+	Command string `json:"command"`
+	Result  Result `json:"result,omitempty"`
+	// Deeds are what the servers have said.
+	Deeds []Deed `json:"deeds,omitempty"`
+	// Run is the client's rpc.Dialer.Run.
+	Run uint64 `cbor:"run,omitempty" json:"-"`
+}
+
+// Deed is what an operator asked of a server. Its time is that server's.
+type Deed struct {
+	Time time.Time `json:"time"`
+	Text string    `json:"text"`
+}
+
+func (e AuditEntry) reaches(since time.Time) bool {
+	return !e.Time.Before(since) || slices.ContainsFunc(e.Deeds, func(d Deed) bool { return !d.Time.Before(since) })
 }
 
 // BeginCommand puts a command line in the audit log, and returns the number for EndCommand.
@@ -60,7 +76,7 @@ func (c *Client) Audit(ctx context.Context, since time.Time) ([]AuditEntry, erro
 		page, err := call(ctx, c, OpAudit, below)
 		had := len(entries)
 		for _, entry := range page {
-			if below = entry.Number; !entry.Time.Before(since) {
+			if below = entry.Number; entry.reaches(since) {
 				entries = append(entries, entry)
 			}
 		}

@@ -21,11 +21,20 @@ const (
 	latestKey = records.Key[uint64]("latest audit")
 )
 
-// Begin returns the writes that add an entry, and its number. They must be committed before the next call.
+// Begin returns the writes that log a client's words, and their entry's number. They must be committed before the next call.
 func Begin(state replica.Getter, entry admin.AuditEntry) (uint64, []records.Write, error) {
 	if len(entry.Command) > admin.MaxCommandLine {
 		return 0, nil, fmt.Errorf("the audit log takes commands of up to %d bytes", admin.MaxCommandLine)
 	}
+	// A command that ran without a leader gives its words last.
+	if found, err := ofRun(state, entry); err == nil && found.Run != 0 && found.Command == "" && found.Result == "" {
+		found.Command = entry.Command
+		return found.Number, []records.Write{write(found)}, nil
+	}
+	return add(state, entry)
+}
+
+func add(state replica.Getter, entry admin.AuditEntry) (uint64, []records.Write, error) {
 	latest, err := latestKey.Get(state)
 	entry.Number = latest + 1
 	writes := []records.Write{latestKey.Set(entry.Number), write(entry)}

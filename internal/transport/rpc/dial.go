@@ -27,6 +27,8 @@ type hello struct {
 	// Member and Group are the Target's. A server of v0.6.0 ignores them.
 	Member string `cbor:",omitempty"`
 	Group  uint64 `cbor:",omitempty"`
+	// Run is the Dialer's. A server of v0.7.0 ignores it.
+	Run uint64 `cbor:",omitempty"`
 	// Cluster is the client's, unless it is not known. A server of v0.7.0 ignores it.
 	Cluster pki.Cluster `cbor:",omitzero"`
 	// Release is the client's. The server gives its own as the number of its reply.
@@ -79,6 +81,8 @@ type Dialer struct {
 	Patience Patience
 	// Datagrams, if set, carries the small messages to servers that have such a port too.
 	Datagrams *datagram.Port
+	// Run, if set, is a random number that tells servers which connections belong to one operator's command.
+	Run uint64
 	// Network, if set, opens connections in place of the system. Simulations and tunnels set it.
 	Network func(ctx context.Context, network, address string) (net.Conn, error)
 }
@@ -168,7 +172,7 @@ func (d *Dialer) greet(s *socket, target Target, offer []byte) (_ *frameReader, 
 	}
 	greeting, err := encoding.Marshal(hello{
 		Protocol: protocol, Service: target.Service, Version: target.Version, Incarnation: target.Incarnation,
-		Member: target.member, Group: target.Group, Cluster: cluster, Release: release.Current, Lane: offer, RoundTrip: s.roundTrip,
+		Member: target.member, Group: target.Group, Run: d.Run, Cluster: cluster, Release: release.Current, Lane: offer, RoundTrip: s.roundTrip,
 	})
 	if err != nil {
 		return nil, nil, err

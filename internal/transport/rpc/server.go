@@ -31,6 +31,8 @@ type Peer struct {
 	Release release.Number
 	// Group is its Target's.
 	Group uint64
+	// Run is its Dialer's.
+	Run uint64
 }
 
 // Server serves named services on any number of listeners. Its fields must not
@@ -47,6 +49,8 @@ type Server struct {
 	DrainOver time.Duration
 	// Patient lifts the limit on the time to greet. It is for a socket pair, either end of which may be paused.
 	Patient bool
+	// Witness, if set, sees each call of an operator before it runs, and may wait. An error ends the call.
+	Witness func(context.Context, OperatorCall) error
 
 	workers workers
 	// slow holds the calls whose deadlines have no timer yet.

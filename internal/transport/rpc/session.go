@@ -128,7 +128,9 @@ func (s *session) start(h header, request *buffer.Buffer) error {
 		k.Until = time.Now().Add(time.Duration(h.number))
 	}
 	admitted, err := s.admit(k)
-	if admitted && !s.intercepted(k) {
+	if admitted && s.witness != nil {
+		go s.dispatchWitnessed(k)
+	} else if admitted && !s.intercepted(k) {
 		s.workers.run(k)
 	}
 	return err

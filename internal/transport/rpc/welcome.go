@@ -96,21 +96,26 @@ func (s *Server) admit(ctx context.Context, peer Peer, asked hello) (binding, er
 			return binding{}, err
 		}
 	}
-	peer.Release, peer.Group = asked.Release, asked.Group
+	peer.Release, peer.Group, peer.Run = asked.Release, asked.Group, asked.Run
 	handler := offered.accept(ctx, peer)
 	if handler == nil {
 		return binding{}, fmt.Errorf("service %q does not take this connection", asked.Service)
 	}
-	if peer.Role.Limited() {
-		return binding{handler: handler, group: peer.Group}, nil // an interceptor would bypass the handler, which limits what the role may do
+	bound := binding{handler: handler, group: peer.Group}
+	if !peer.Role.Limited() { // An interceptor would bypass the handler, which limits what the role may do.
+		bound.intercept = offered.intercept
 	}
-	return binding{handler, offered.intercept, peer.Group}, nil
+	if peer.Role.Operator() && s.Witness != nil {
+		bound.witness = func(k *served) error { return s.Witness(k, OperatorCall{peer, asked.Service, k.op, k.request.B}) }
+	}
+	return bound, nil
 }
 
 // binding is what serves the calls of one connection.
 type binding struct {
 	handler   Handler
-	intercept func(Taken) bool // may be nil
+	intercept func(Taken) bool    // may be nil
+	witness   func(*served) error // may be nil
 	group     uint64
 }
 
