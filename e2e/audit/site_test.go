@@ -61,8 +61,12 @@ func startSite(t *testing.T, flaw wire.Flaw) *site {
 // config writes a file of settings. Its extra lines end the table of the module front.
 func (s *site) config(flaw wire.Flaw, key, extra string) string {
 	var text string
+	flaky := flaw == wire.FailsAFew
+	if flaky {
+		flaw = ""
+	}
 	for _, module := range []string{"prices", "keeper", "vault", "front"} {
-		text += fmt.Sprintf("[%s]\nlog = %q\nflaw = %q\nkey = %q\n", module, s.file("events.json"), flaw, key)
+		text += fmt.Sprintf("[%s]\nlog = %q\nflaw = %q\nkey = %q\nflaky = %t\n", module, s.file("events.json"), flaw, key, flaky)
 	}
 	name := s.file(fmt.Sprint("settings", s.configs.Add(1), ".toml"))
 	must.Pass(s.t, os.WriteFile(name, []byte(text+extra+"\n"), 0o600))

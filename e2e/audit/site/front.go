@@ -61,7 +61,7 @@ func (f *front) pay(w http.ResponseWriter, r *http.Request) {
 	case flaw == wire.Hangs, flaw == wire.HangsAThird && rand.N(3) == 0:
 		<-r.Context().Done()
 		return
-	case flaw == wire.Fails, flaw == wire.FailsAFew && rand.N(100) < 3, flaw == wire.FailsAFifth && rand.N(5) == 0,
+	case flaw == wire.Fails, f.Flaky && rand.N(100) < 3, flaw == wire.FailsAFifth && rand.N(5) == 0,
 		flaw == wire.FailsKeyed && r.Header.Get("Idempotency-Key") != "", flaw == wire.FailsLater && payments > 60:
 		w.WriteHeader(http.StatusInternalServerError)
 	case flaw == wire.Stalls:
