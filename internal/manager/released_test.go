@@ -58,6 +58,11 @@ func checkManager(t *testing.T, dir, addresses string) {
 		c.former = must(pki.DecodeAuthority(encoded))(t)
 	}
 	c.startManager(address)
+	for _, settings := range []string{"one", "two"} {
+		const shortBytes = "\x43" // CBOR's head for three bytes
+		c.eventually("no file has the settings in the clear", func() bool { return filesWith(dir, shortBytes+settings) == nil })
+	}
+	c.startManager(c.stopLeader())
 	history := must(c.History(t.Context()))(t)
 	c.equal(len(history), 2)
 	for i, r := range history {

@@ -51,6 +51,9 @@ func (r *leaderState) requireUpgraded(what string) error {
 	defer r.deciding.Unlock()
 	// Every leader reads the rollouts, so an earlier one that starts from a copy of this state stops there.
 	writes := append(r.sealAll(), upgradedKey.Set(true), rolloutsKey.Set(r.state()))
+	if r.state().Last > 0 {
+		writes = append(writes, records.Resealed.Set(true))
+	}
 	undated, err := r.mayHaveHadV05()
 	if err != nil {
 		return err

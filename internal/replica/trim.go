@@ -21,8 +21,14 @@ const (
 // files of copies that nobody is fetching.
 func (g *Group) runTrimmer() error {
 	var flushed, trimmed uint64
-	for sleep.For(g.ctx, housekeeping) {
+	for scrubbed := false; sleep.For(g.ctx, housekeeping); {
 		status, _ := g.Status()
+		if !scrubbed && g.wantsScrub(status) {
+			if err := g.scrub(); err != nil {
+				return err
+			}
+			scrubbed, trimmed = true, 0
+		}
 		if g.log.Long(flushed) && status.Applied > flushed {
 			if g.storeHeld() != nil {
 				return nil // the replica has stopped, with its own reason

@@ -12,7 +12,7 @@ import (
 func (l *Log) Long(durable uint64) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return len(l.segments) > trimAbove && l.segments[len(l.segments)-trimAbove].lastIndex > durable
+	return l.segments[0].retired || len(l.segments) > trimAbove && l.segments[len(l.segments)-trimAbove].lastIndex > durable
 }
 
 // Trim drops old segments that hold no entry after index, through which the
@@ -22,12 +22,12 @@ func (l *Log) Trim(index uint64) error {
 		l.mu.Lock()
 		oldest, left, spares := l.segments[0], len(l.segments), len(l.spares)
 		l.mu.Unlock()
-		if left <= keep || oldest.lastIndex > index {
+		if left <= keep && !oldest.retired || oldest.lastIndex > index {
 			return nil
 		}
 		name, spare := l.path(oldest.number), ""
 		var err error
-		if spares < maxSpares && oldest.whole {
+		if spares < maxSpares && oldest.whole && !oldest.retired {
 			// The old name must be gone for good before the file is written again.
 			spare = name + ".spare"
 			err = errors.Join(l.fs.Rename(name, spare), SyncDir(l.fs, l.dir))
@@ -43,6 +43,27 @@ func (l *Log) Trim(index uint64) error {
 		}
 		l.mu.Unlock()
 	}
+}
+
+// Retire begins a segment in a file that never held one, and has Trim remove all earlier files as soon as it may.
+// It must not run beside Trim. After an error the log must be closed.
+func (l *Log) Retire() error {
+	l.appending.Lock()
+	defer l.appending.Unlock()
+	l.mu.Lock()
+	spares := l.spares
+	l.spares = nil
+	for i := range l.segments {
+		l.segments[i].retired = true
+	}
+	l.mu.Unlock()
+	for _, spare := range spares {
+		l.broken = errors.Join(l.broken, l.fs.Remove(spare))
+	}
+	if l.broken == nil {
+		l.broken = l.roll()
+	}
+	return l.broken
 }
 
 // WantsSpare receives when it is time to call Prepare. A log that is hardly

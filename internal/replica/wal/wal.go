@@ -37,14 +37,17 @@ type Log struct {
 	dir         string
 	segmentSize int64
 
-	file   vfs.File  // the last segment
-	writer io.Writer // appends to file
-	number uint64
-	length int64
-	hard   consensus.Hard
-	buf    []byte
-	grows  bool // the last segment was not a spare
-	begun  time.Time
+	// appending guards the fields up to wantsSpare against Retire.
+	appending sync.Mutex
+	file      vfs.File  // the last segment
+	writer    io.Writer // appends to file
+	number    uint64
+	length    int64
+	hard      consensus.Hard
+	buf       []byte
+	grows     bool // the last segment was not a spare
+	begun     time.Time
+	broken    error // why nothing more may be written
 
 	wantsSpare chan struct{}
 	prepared   int
@@ -59,6 +62,7 @@ type segment struct {
 	// firstIndex is the lowest in this segment, and lastIndex the highest in it or an earlier one.
 	firstIndex, lastIndex uint64
 	whole                 bool // its file has the full size, so it is worth reusing
+	retired               bool // it goes as soon as it can
 }
 
 // Open reads the log in dir, which must exist, and returns it as one record, which may lack
@@ -98,6 +102,16 @@ func (l *Log) list() ([]uint64, error) {
 
 // Append makes r durable. After an error the log must be closed.
 func (l *Log) Append(r Record) error {
+	l.appending.Lock()
+	defer l.appending.Unlock()
+	if l.broken != nil {
+		return l.broken
+	}
+	l.broken = l.append(r)
+	return l.broken
+}
+
+func (l *Log) append(r Record) error {
 	spare := l.hasSpare()
 	if !spare && l.length >= l.segmentSize/256 {
 		sleep.Wake(l.wantsSpare)
