@@ -46,3 +46,34 @@ func TestARestGoesOnlyWhereAnErasureFollowsIt(t *testing.T) {
 	store.Erase("carts", "Lines.Note")
 	expectError(t, store.Check(carts, sales, parcels), "--erase sales:Note")
 }
+
+func TestARestKeepsItsStructThroughAConversion(t *testing.T) {
+	type newLine struct {
+		state.Rest
+		Name string
+	}
+	notedCarts, sales := statetest.NewTable[basket[notedLine]]("carts"), statetest.NewTable[newLine]("sales")
+	carts := statetest.NewTable[basket[newLine]]("carts", state.Number(1), state.From(
+		func(b basket[oldLine]) basket[newLine] {
+			return basket[newLine]{[]newLine{{b.Lines[0].Rest, b.Lines[0].Item}}}
+		},
+		func(b basket[newLine]) basket[oldLine] {
+			return basket[oldLine]{[]oldLine{{b.Lines[0].Rest, b.Lines[0].Name}}}
+		}))
+	store := statetest.NewStore(t)
+	store.Deploy(statetest.NewTable[basket[oldLine]]("carts"))
+	store.Deploy(carts, sales)
+	must.Pass(t, notedCarts.Put(store.Deploy(notedCarts).Context(), "k", basket[notedLine]{[]notedLine{one}}))
+	ctx := store.Deploy(carts, sales).Context() // This is a rollback.
+	cart, err := carts.Update(ctx, "k", func(b *basket[newLine], _ bool) error {
+		b.Lines[0].Name = "changed"
+		return nil
+	})
+	must.Pass(t, err)
+	expectError(t, sales.Put(ctx, "k", cart.Lines[0]), "another type of struct")
+	must.Pass(t, carts.Put(ctx, "copy", cart))
+	copied, _, err := notedCarts.Get(store.Deploy(notedCarts).Context(), "copy")
+	if err != nil || copied.Lines[0] != (notedLine{"changed", one.Note}) {
+		t.Errorf("the copy is %v, %v", copied, err)
+	}
+}

@@ -1,6 +1,8 @@
 package table
 
 import (
+	"bytes"
+	"crypto/rand"
 	"errors"
 	"slices"
 )
@@ -66,13 +68,21 @@ func (d decoded) carry(p *part, data []byte, whole bool) ([]byte, error) {
 	return appendStruct(nil, entries), nil
 }
 
+// strayMark names a field that gives the carrier of a Rest which lies in another type of struct. A conversion may yet take that
+// back to its own type. No record may have the field, since no deploy would know of such copies, to check or erase them.
+var strayMark = rand.Text()
+
+func checkNoStrays(data []byte) error {
+	if bytes.Contains(data, []byte(strayMark)) {
+		return errors.New("nothing was written, because a state.Rest holds the fields of another type of struct; copy only the fields that a struct declares")
+	}
+	return nil
+}
+
 // appendRest appends the fields in rest to those of a struct, but for any that the struct declares itself.
 func appendRest(buf []byte, rest Rest, carrier uint64, declares func(name string) bool) (_ []byte, added uint64, _ error) {
 	if rest.UnknownFields == "" {
 		return buf, 0, nil
-	}
-	if rest.UnknownFieldsOf != 0 && rest.UnknownFieldsOf != carrier { // No deploy would know of the copies, to check or erase them.
-		return nil, 0, errors.New("its state.Rest holds the fields of another type of struct; copy only the fields that it declares")
 	}
 	entries, err := entriesOf([]byte(rest.UnknownFields))
 	if err != nil {
@@ -83,6 +93,10 @@ func appendRest(buf []byte, rest Rest, carrier uint64, declares func(name string
 			buf = append(appendText(buf, e.name), e.value...)
 			added++
 		}
+	}
+	if added > 0 && rest.UnknownFieldsOf != carrier {
+		buf = appendHead(appendText(buf, strayMark), cborUint, rest.UnknownFieldsOf)
+		added++
 	}
 	return buf, added, nil
 }

@@ -166,6 +166,7 @@ func (d *decoder) structure(p *part, v reflect.Value, fixed bool) error {
 		return p.blame(err)
 	}
 	var unknown []entry
+	carrier := p.carrier
 	for range n {
 		name, err := d.name()
 		if err != nil {
@@ -178,6 +179,8 @@ func (d *decoder) structure(p *part, v reflect.Value, fixed bool) error {
 			_, err = d.item()
 		case declared:
 			err = d.part(m.part, v.FieldByIndex(m.index), fixed)
+		case string(name) == strayMark:
+			carrier, d.data, _ = readHead(d.data, cborUint) // appendRest wrote it.
 		default:
 			e := entry{name: string(name)}
 			e.value, err = d.item()
@@ -188,18 +191,15 @@ func (d *decoder) structure(p *part, v reflect.Value, fixed bool) error {
 		}
 	}
 	if len(unknown) > 0 {
-		d.keep(p, v, unknown, fixed)
+		d.keep(p, v, unknown, carrier, fixed)
 	}
 	return nil
 }
 
-func (d *decoder) keep(p *part, v reflect.Value, unknown []entry, fixed bool) {
+func (d *decoder) keep(p *part, v reflect.Value, unknown []entry, carrier uint64, fixed bool) {
 	d.unknown = schema.Path(p.path, unknown[0].name)
 	if p.rest != nil {
-		rest := Rest{UnknownFields: string(appendStruct(nil, unknown))}
-		if !d.converting {
-			rest.UnknownFieldsOf = p.carrier
-		}
+		rest := Rest{UnknownFields: string(appendStruct(nil, unknown)), UnknownFieldsOf: carrier}
 		v.FieldByIndex(p.rest).Set(reflect.ValueOf(rest))
 	}
 	switch {

@@ -15,7 +15,7 @@ import (
 type Rest struct {
 	// UnknownFields is their names and values in CBOR. It is exported so that a call can copy it.
 	UnknownFields string `json:"-" xml:"-"`
-	// UnknownFieldsOf is the carrierOf the struct that they were read into, or 0 if a conversion may put them in any.
+	// UnknownFieldsOf is the carrierOf the struct that they were read into.
 	UnknownFieldsOf uint64 `json:"-" xml:"-"`
 }
 

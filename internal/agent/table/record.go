@@ -58,6 +58,9 @@ func parseRecord(record []byte) ([]form, error) {
 
 // record returns the stored record that has only f.
 func (f form) record() ([]byte, error) {
+	if err := checkNoStrays(f.data); err != nil {
+		return nil, err
+	}
 	record := make([]byte, 0, 1+2*binary.MaxVarintLen64+len(f.data))
 	if f.hash != 0 {
 		record = appendHashed(record, f)
