@@ -108,10 +108,12 @@ func TestAnIdleClientTestifiesThoughNothingClosesItsConnection(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
 	_, rewind := c.addCopiedShard()
-	dialer := c.dialer(pki.Process, clientHost)
+	dialer, cut := c.dialer(pki.Process, clientHost), new(atomic.Bool)
 	dialer.Network = func(ctx context.Context, network, address string) (_ net.Conn, err error) {
 		conn := new(lingeringConn)
-		conn.reset, conn.end = context.WithCancel(t.Context())
+		if conn.reset, conn.end = context.WithCancel(t.Context()); cut.Load() {
+			conn.end() // The host that has started again closes its own connections.
+		}
 		conn.Conn, err = new(net.Dialer).DialContext(ctx, network, address)
 		return conn, err
 	}
@@ -119,6 +121,7 @@ func TestAnIdleClientTestifiesThoughNothingClosesItsConnection(t *testing.T) {
 	defer writer.Close()
 	writer.SetMap(c.shards)
 	overwrite(t, writer, anyKey, "confirmed")
+	cut.Store(true)
 	rewind()
 	c.resume(0)
 }

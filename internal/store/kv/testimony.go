@@ -120,23 +120,24 @@ func (l *link) attend() {
 			<-w.news
 		}
 		p, known := l.path.Load(), w.testimony()
-		switch {
-		case p == nil || p.conn.Err() != nil || len(known.Commits) > 1:
+		if p == nil || p.conn.Err() != nil || len(known.Commits) > 1 {
 			<-l.search()
-		case busy:
-		case l.managersKnow(p, known.latest()):
-			select {
-			case <-w.news:
-			case <-p.conn.Done():
-			}
-		case p.via != 0 || p.conn.Err() != nil:
-			<-l.search()
+		} else if !busy {
+			l.checkQuietPath(p, known.latest())
 		}
 	}
 }
 
-// managersKnow also shows whether p is still open. A host that loses its power closes no connection.
-func (l *link) managersKnow(p *path, commit Mark) bool {
-	seen, err := OpSeen.Call(l.client.ctx, p.conn, struct{}{})
-	return err == nil && !commit.After(seen)
+// checkQuietPath calls along p, since a host that loses its power closes no connection.
+// If the managers know of the link's latest commit, it waits until there is more to do.
+func (l *link) checkQuietPath(p *path, latest Mark) {
+	switch seen, err := OpSeen.Call(l.client.ctx, p.conn, struct{}{}); {
+	case err == nil && !latest.After(seen):
+		select {
+		case <-l.witness.news:
+		case <-p.conn.Done():
+		}
+	case err != nil || p.via != 0:
+		<-l.search()
+	}
 }
