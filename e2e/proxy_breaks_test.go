@@ -96,10 +96,10 @@ func TestProxiesDoNotAnnounceACloseWithAStream(t *testing.T) {
 	client := &http.Client{Transport: new(http.Transport)}
 	defer client.CloseIdleConnections()
 	for _, url := range startProxies(t, gateway.URL, gateway.URL, gateway.URL) {
-		response, err := client.Get(url)
-		must.Pass(t, err)
-		if response.Body.Close(); response.Close {
-			t.Errorf("%s says that it will close the connection", url)
+		for i := range 1001 { // nginx would end a connection with its 1,000th request
+			if saysClose(t, client, url) {
+				t.Fatalf("%s says that it will close the connection after %d requests", url, i+1)
+			}
 		}
 	}
 }

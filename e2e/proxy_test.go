@@ -29,17 +29,25 @@ var proxies = map[string]proxy{"nginx": startNginx, "haproxy": startHAProxy}
 // configure copies a file from deploy/ with its example addresses replaced.
 func configure(t *testing.T, name string, gateways []string) (path, address string) {
 	path, address = filepath.Join(t.TempDir(), name), ownBlock()+"100"+gatewayPort
-	text := strings.NewReplacer("10.0.0.100:80", address, "10.0.1.1:8080", hostOf(gateways[0]),
+	text := strings.NewReplacer("/run/haproxy-10.0.0.100:80", shortDir(t)+"/anew", "10.0.0.100:80", address, "10.0.1.1:8080", hostOf(gateways[0]),
 		"10.0.1.2:8080", hostOf(gateways[1]), "10.0.1.3:8080", hostOf(gateways[2]),
 	).Replace(string(must.Get(os.ReadFile("../deploy/" + name))))
 	if os.Geteuid() != 0 { // Only root can become another user.
-		text = strings.Replace(text, "    user haproxy\n    group haproxy\n", "", 1)
+		text = strings.NewReplacer("user haproxy\n", "\n", "group haproxy\n", "\n").Replace(text)
 	}
 	if strings.Contains(text, " 10.0.") {
 		t.Fatalf("%s has an address that the test does not replace", name)
 	}
 	must.Pass(t, os.WriteFile(path, []byte(text), 0o600))
 	return path, address
+}
+
+// shortDir returns a directory that any user may enter, and whose path leaves room for a socket's name.
+func shortDir(t *testing.T) string {
+	dir := must.Have(os.MkdirTemp("", "pw"))(t)
+	t.Cleanup(func() { os.RemoveAll(dir) })
+	must.Pass(t, os.Chmod(dir, 0o755))
+	return dir
 }
 
 func startHAProxy(t *testing.T, gateways ...string) string {
@@ -55,15 +63,21 @@ func runHAProxy(t *testing.T, path, address string) string {
 
 func startNginx(t *testing.T, gateways ...string) string {
 	path, address := configure(t, "nginx.conf", gateways)
+	runNginx(t, path, address, "master_process off;")
+	return "http://" + address
+}
+
+func runNginx(t *testing.T, path, address, directives string) *exec.Cmd {
 	dir := t.TempDir()
-	text := "daemon off; master_process off; pid pid; events {} http { access_log off; include " + path + ";"
+	text := directives + "daemon off; pid pid; events {} http { access_log off; include " + path + ";"
 	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		text += fmt.Sprintf("%s_temp_path %[1]s;", kind)
 	}
 	must.Pass(t, os.WriteFile(filepath.Join(dir, "main.conf"), []byte(text+"}"), 0o600))
-	background(t, exec.Command(needProgram(t, "nginx"), "-e", "stderr", "-p", dir, "-c", "main.conf"))
+	nginx := exec.Command(needProgram(t, "nginx"), "-e", "stderr", "-p", dir, "-c", "main.conf")
+	background(t, nginx)
 	must.Eventually(t, "nginx listens", func() bool { return listening(address) })
-	return "http://" + address
+	return nginx
 }
 
 // startProxies starts each proxy in front of the same gateways.

@@ -62,7 +62,8 @@ func (p Proxy) Update(ctx context.Context, gateways *admin.Gateways) (change str
 			return "", fmt.Errorf("HAProxy would not set a weight: %s", answer)
 		}
 	}
-	return "", nil
+	_, err = p.saveHealth(ctx) // The operator may reload too.
+	return "", err
 }
 
 // reweigh returns the commands that give the servers their weights, and reports whether HAProxy has just those servers.
@@ -139,25 +140,22 @@ func (p Proxy) reload(ctx context.Context, backends []backend) error {
 
 // saveHealth writes down which gateways are down, since a new worker would send them requests until its first check.
 func (p Proxy) saveHealth(ctx context.Context) (path string, _ error) {
-	state, err := p.ask(ctx, "@1 show servers state "+everyGateway)
+	state, err := p.serversState(ctx, everyGateway)
 	if err == nil {
 		path, err = filepath.Abs(p.File + ".state")
 	}
 	if err != nil {
 		return "", err
 	}
-	return path, os.WriteFile(path, []byte(state+"\n"), 0o600)
+	return path, renameio.WriteFile(path, []byte(state+"\n"), 0o600)
 }
 
 // weights returns the weight of each server that HAProxy has, by "backend/server".
 func (p Proxy) weights(ctx context.Context) (map[string]string, error) {
 	const backendColumn, serverColumn, weightColumn = 1, 3, 7
-	answer, err := p.ask(ctx, "@1 show servers state")
+	answer, err := p.serversState(ctx, "")
 	if err != nil {
 		return nil, err
-	}
-	if !strings.HasPrefix(answer+"\n", "1\n") {
-		return nil, fmt.Errorf("%s is not the master socket of an HAProxy that is serving; it answered %.80q", p.Socket, answer)
 	}
 	weights := map[string]string{}
 	for line := range strings.Lines(answer) {
@@ -166,6 +164,15 @@ func (p Proxy) weights(ctx context.Context) (map[string]string, error) {
 		}
 	}
 	return weights, nil
+}
+
+// serversState describes the servers of a backend, or of all for "".
+func (p Proxy) serversState(ctx context.Context, backend string) (string, error) {
+	answer, err := p.ask(ctx, "@1 show servers state "+backend)
+	if err == nil && !strings.HasPrefix(answer+"\n", "1\n") {
+		err = fmt.Errorf("%s is not the master socket of an HAProxy that is serving; it answered %.80q", p.Socket, answer)
+	}
+	return answer, err
 }
 
 func (p Proxy) ask(ctx context.Context, command string) (string, error) {

@@ -41,7 +41,7 @@ func start(t *testing.T) running {
 	dial := func(context.Context, string, string) (net.Conn, error) { return net.Dial("unix", front) }
 	r := running{Proxy{filepath.Join(dir, "haproxy.cfg"), filepath.Join(dir, "master")}, t, &http.Client{Transport: &http.Transport{DialContext: dial}}}
 	text, _, _ := strings.Cut(string(must.Get(os.ReadFile("../../../deploy/haproxy.cfg"))), "    server gateway1")
-	text = strings.Replace(text, "    user haproxy\n    group haproxy\n", "", 1) // Only root can become another user.
+	text = strings.NewReplacer("user haproxy\n", "\n", "group haproxy\n", "\n", "/run/haproxy-", "").Replace(text) // These need root.
 	must.Pass(t, os.WriteFile(r.File, []byte(strings.ReplaceAll(text, "10.0.0.100:80", front)), 0o600))
 	cmd := exec.Command(program, "-W", "-db", "-n", "200", "-S", r.Socket, "-f", r.File)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
@@ -198,7 +198,24 @@ func TestOnlySaturatedGatewaysAreSparedTheirExcess(t *testing.T) {
 	})
 }
 
+// reloadByHand returns once a new worker serves.
+func (r running) reloadByHand() {
+	pid := func() string {
+		info, _ := r.ask(r.t.Context(), "@1 show info") // It cannot answer while it reloads.
+		return regexp.MustCompile(`\nPid: \d+`).FindString(info)
+	}
+	before := pid()
+	_, _ = r.ask(r.t.Context(), "reload") // That breaks the connection.
+	must.Eventually(r.t, "a new worker serves", func() bool { now := pid(); return now != "" && now != before })
+}
+
 func TestAReloadSendsNothingToAGatewayThatIsDown(t *testing.T) {
+	t.Parallel()
+	t.Run("for another list", func(t *testing.T) { checkHealthOutlastsAReload(t, false) })
+	t.Run("by the operator", func(t *testing.T) { checkHealthOutlastsAReload(t, true) })
+}
+
+func checkHealthOutlastsAReload(t *testing.T, byHand bool) {
 	t.Parallel()
 	var frozen atomic.Bool
 	sick := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -215,8 +232,12 @@ func TestAReloadSendsNothingToAGatewayThatIsDown(t *testing.T) {
 	isDown := func() bool { return down.MatchString(must.Have(r.ask(t.Context(), "@1 show stat"))(t)) }
 	must.Eventually(t, "HAProxy finds it down", isDown)
 	frozen.Store(true)
-	plan.List = plan.List[1:]
-	must.Have(r.Update(t.Context(), plan))(t)
+	if !byHand {
+		plan.List = plan.List[1:]
+	}
+	if must.Have(r.Update(t.Context(), plan))(t); byHand {
+		r.reloadByHand()
+	}
 	if !isDown() {
 		t.Error("the new worker takes it for healthy")
 	}

@@ -1,0 +1,15 @@
+# A proxy's own "close" hid a broken stream from Node (open for a reload of nginx)
+
+- **Found by:** a model testing clients and connectors.
+- **How it showed:** Node's `fetch` took 40 of 100 rows for a whole `200 done`, after a reload of HAProxy, and on a connection's 1,000th request behind nginx.
+- **Cause:** The proxy said `Connection: close`, and [Node then takes any end for the body's](node-fetch-takes-broken-stream-as-whole.md).
+- **Fix:** nginx's limits on a connection's requests and age are out of reach. A stopping HAProxy says `close` only with a response that is not chunked.
+- **Cost:** A client that asks only for streams keeps an old HAProxy worker for up to 25 hours.
+- **Tests:** `TestProxiesDoNotAnnounceACloseWithAStream` and `TestASecondHAProxyTakesOverWithoutBreakingARequest`. Both were seen to fail without the fix, and passed 20 times under load.
+
+## What is open
+
+An nginx worker that is leaving says `close` to each request whose head it has yet to send, and we found no setting against that.
+The flaw is Node's, which ignores the missing last chunk.
+
+Test: `TestAnNginxThatIsLeavingAnnouncesNoCloseWithAStream`, as an expected failure.
