@@ -36,11 +36,15 @@ func TestUnitsAreValid(t *testing.T) {
 	contains(t, string(out), "placewell-manager", "placewell-store", "placewell-node")
 }
 
-// TestGuide runs the guide's shell blocks, with a loopback address and a directory
-// for each host. In place of systemd, it runs each unit's own command line.
+// TestGuide needs no privilege. In place of systemd, it runs each unit's own command line.
 func TestGuide(t *testing.T) {
 	t.Parallel()
-	home, nodes := t.TempDir(), ownBlock()
+	followGuide(t, t.TempDir(), startUnit)
+}
+
+// followGuide runs the guide's shell blocks, with a loopback address and a directory for each host.
+func followGuide(t *testing.T, home string, startUnit func(t *testing.T, unit, credentials string)) (gateways []string) {
+	nodes := ownBlock()
 	must.Pass(t, os.Symlink(probe, filepath.Join(home, "app")))
 	loopback := strings.NewReplacer("10.0.0.", ownBlock(), "10.0.1.", nodes, ":8080", gatewayPort)
 	guide := loopback.Replace(string(must.Get(os.ReadFile("../docs/operations.md"))))
@@ -71,8 +75,10 @@ func TestGuide(t *testing.T) {
 	}
 	contains(t, printed, "serving   version 1")
 	for _, node := range []string{"1", "2", "3"} {
-		expect(t, "http://"+nodes+node+gatewayPort+"/count/a", "0")
+		gateways = append(gateways, "http://"+nodes+node+gatewayPort)
+		expect(t, gateways[len(gateways)-1]+"/count/a", "0")
 	}
+	return gateways
 }
 
 // startUnit runs a unit's command with only the credential that it loads.

@@ -1,13 +1,17 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/prometheus/procfs"
 
@@ -116,4 +120,34 @@ func TestProxiesNameTheClientAlikeOnNewAndReusedConnections(t *testing.T) {
 			t.Errorf("the gateway was told %v, and then %v", first, second)
 		}
 	}
+}
+
+// A limit on a gateway's silence must not count the time for which a live one keeps its window shut.
+func TestProxiesLetAHandlerReadItsUploadLate(t *testing.T) {
+	t.Parallel()
+	needProxies(t)
+	const size, late = 7 << 20, 30 * time.Second // The files give a silent gateway 25 s.
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			time.Sleep(late)
+			read, _ := io.Copy(io.Discard, r.Body) // The count shows an error.
+			fmt.Fprint(w, read)
+		}
+	}))
+	defer gateway.Close()
+	var uploads sync.WaitGroup
+	for _, url := range startProxies(t, gateway.URL, gateway.URL, gateway.URL) {
+		uploads.Go(func() {
+			response, err := (&http.Client{Transport: new(http.Transport)}).Post(url, "", bytes.NewReader(make([]byte, size)))
+			if err != nil {
+				t.Error(err)
+				return
+			}
+			defer response.Body.Close()
+			if read, _ := io.ReadAll(response.Body); string(read) != fmt.Sprint(size) {
+				t.Errorf("%s gave %s: %s", url, response.Status, read)
+			}
+		})
+	}
+	uploads.Wait()
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 )
@@ -52,5 +54,22 @@ func TestAChunkedResponseNeverSaysThatItsConnectionWillClose(t *testing.T) {
 		if _, err := from.ReadByte(); (err == nil) != (name == "reads") {
 			t.Errorf("after a handler that %s its body, another request gave %v", name, err)
 		}
+	}
+}
+
+// A client that has its answer may give up its upload. Its next request must not be taken for the rest of that.
+func TestAStreamEndsItsConnectionIfTheHandlerNeverReadTheBody(t *testing.T) {
+	address, _ := newRig(t, func(w http.ResponseWriter, _ *http.Request) { w.(http.Flusher).Flush() }).listen(1)
+	conn := must.Have(net.Dial("tcp", address))(t)
+	defer conn.Close()
+	fmt.Fprintf(conn, "POST /only HTTP/1.1\r\nHost: x\r\nContent-Length: %d\r\n\r\n", maxInlineBody+1)
+	from := bufio.NewReader(conn)
+	response, err := http.ReadResponse(from, nil)
+	must.Pass(t, err)
+	defer response.Body.Close()
+	must.Have(io.ReadAll(response.Body))(t)
+	must.Pass(t, conn.SetReadDeadline(time.Now().Add(routeTimeout/2)))
+	if _, err := from.ReadByte(); !errors.Is(err, io.EOF) {
+		t.Errorf("the gateway waits for the body: %v", err)
 	}
 }

@@ -5,4 +5,4 @@ Found by a model testing the fixes since v0.7.0, and never released. A 6 MB uplo
 `tcp-ut` had been added for [silent gateways](haproxy-holds-request-sent-to-dead-gateway.md), and Linux applies it to a live peer's shut window too.
 It is gone. The limit on retransmissions that replaces it spares a peer that answers probes.
 
-There is no test in the project, since it would wait 25 s for nothing to happen. The finder's script passes.
+Test: `TestProxiesLetAHandlerReadItsUploadLate`. It was seen to fail with `tcp-ut`, and passed 20 times under load.

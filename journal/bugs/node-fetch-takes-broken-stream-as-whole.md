@@ -7,3 +7,4 @@ says that, except to a trusted proxy. The gateway closes the connection afterwar
 sent it all may then find the connection closed under its next request, which has not run.
 
 Test: `TestAChunkedResponseNeverSaysThatItsConnectionWillClose`. `TestTheUnreadRestOfABodyIsNotARequest` still waits for the close, and no longer for the header.
+`TestAStreamEndsItsConnectionIfTheHandlerNeverReadTheBody` was seen to fail without the close at the stream's end, and passed 20 times under load.
