@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"fmt"
 	"time"
 )
 
@@ -78,4 +79,12 @@ func (d *detachedWork) awaitsModuleLocked(module int, giveUp time.Time) (awaited
 		d.doors[module] = door
 	}
 	return awaited
+}
+
+// explainClosing adds to a call's refusal, if its caller is a replica whose Close has begun.
+func (r *request) explainClosing(refusal error) error {
+	if life, fromOpen := r.origin.(*replicaLife); fromOpen && life.opened.Load() && life.Err() != nil {
+		return fmt.Errorf("%w; the caller is closing, and a version's modules close together, so Close must write to a table or send a task instead", refusal)
+	}
+	return refusal
 }

@@ -112,6 +112,7 @@ func (s *scope) send(target route.Target, request []byte, room *buffer.Buffer, t
 	if err != nil {
 		if errors.Is(err, outcome.ErrRefused) {
 			timed.Undelivered()
+			err = s.request.explainClosing(err)
 		}
 		return nil, route.MachineOf(err), outcome.Timed(s.explain(err))
 	}
