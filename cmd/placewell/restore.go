@@ -109,6 +109,11 @@ func restoreTableCommand() *cobra.Command {
 }
 
 func (o operator) copyTable(ctx context.Context, past *restore.Past, store *kv.Client, table admin.CopiedTable) error {
+	use, err := o.Erasures(ctx, table)
+	if err != nil {
+		return err
+	}
+	past.Edit = func(record []byte) ([]byte, error) { return agenttable.WithoutErased(record, use) }
 	var forms agenttable.FormSets
 	records, err := past.EachRecord(ctx, table.From, forms.Add)
 	if err != nil || records == 0 {

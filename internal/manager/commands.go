@@ -63,6 +63,7 @@ func (m *manager) commands() *rpc.Mux {
 	command(m, mux, admin.OpOrderRestore, ofStore((*storekeeper.Keeper).OrderRestore))
 	command(m, mux, admin.OpCompleteSeal, ofStore((*storekeeper.Keeper).CompleteSeal))
 	command(m, mux, admin.OpBeginCopy, ofStore((*storekeeper.Keeper).BeginCopy))
+	command(m, mux, admin.OpErasures, ofStore((*storekeeper.Keeper).Erasures))
 	command(m, mux, admin.OpPermitCopy, ofStore((*storekeeper.Keeper).PermitCopy))
 	command(m, mux, admin.OpNoteTable, ofStore((*storekeeper.Keeper).NoteCopiedTable))
 	command(m, mux, admin.OpForgetShards, ofStore((*storekeeper.Keeper).Forget))

@@ -41,12 +41,7 @@ func (d *Declaration) open(record []byte, use schema.Use, whole bool) (stored, e
 		if slices.ContainsFunc(forms, func(other form) bool { i := d.placeOf(other, use); return other.stale && i >= 0 && i < place }) {
 			return stored{}, errTwoForms
 		}
-		var erased []string
-		for _, e := range use.Erasures {
-			if e.Stamp > f.erased && e.Number == d.forms[place].Number {
-				erased = append(erased, e.Path)
-			}
-		}
+		erased := f.erasedBy(use, d.forms[place].Number)
 		data, err := withoutErased(f.data, erased, use.Nestings[d.forms[place].Number])
 		if err != nil {
 			return stored{}, err

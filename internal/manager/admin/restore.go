@@ -19,6 +19,8 @@ const (
 	OpBeginCopy = rpc.Op[TableCopy, uint64](156)
 	// OpCompleteSeal returns a shard's seal with all that the managers have logged, and may not have copied to it yet.
 	OpCompleteSeal = rpc.Op[[]byte, []byte](157)
+	// OpErasures returns what a copy must leave out of its table's records.
+	OpErasures = rpc.Op[CopiedTable, schema.Use](158)
 )
 
 // A TableCopy is a CopiedTable whose records have yet to be written. Holds has each set of forms that they have.
@@ -46,13 +48,22 @@ func (c *Client) FinishRestore(ctx context.Context, attempt uint64, seal []byte)
 // BeginCopy returns the version as which records may now be copied into a table. From
 // then on, a deploy is checked against all of them, however far the copy comes.
 func (c *Client) BeginCopy(ctx context.Context, table TableCopy) (version uint64, err error) {
+	return callForCopy(ctx, c, OpBeginCopy, table)
+}
+
+// Erasures returns the use that takes a table's erased fields out of the records that are to be copied.
+func (c *Client) Erasures(ctx context.Context, table CopiedTable) (schema.Use, error) {
+	return callForCopy(ctx, c, OpErasures, table)
+}
+
+func callForCopy[In, Out any](ctx context.Context, c *Client, op rpc.Op[In, Out], table In) (out Out, err error) {
 	err = c.withLeader(ctx, func(conn *rpc.Conn, leader string) error {
 		if err = requireUpgraded("restoring a table", leader, conn.Release()); err == nil {
-			version, err = OpBeginCopy.Call(ctx, conn, table)
+			out, err = op.Call(ctx, conn, table)
 		}
 		return err
 	})
-	return version, err
+	return out, err
 }
 
 // BackUpStore writes a backup of the store, with the tables' fields and expiries as the managers have them.

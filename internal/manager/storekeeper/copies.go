@@ -3,6 +3,7 @@ package storekeeper
 import (
 	"context"
 
+	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/store/kv"
 )
@@ -15,6 +16,18 @@ func (k *Keeper) BeginCopy(_ context.Context, table admin.TableCopy) (version ui
 	if err != nil {
 		return 0, err
 	}
-	source := sealOf(kv.Inspection{Seal: table.Seal}).Histories[table.From]
-	return next.Serving.Version, k.leader.Advance(next.Expecting(table.Name, table.From, source, table.Holds))
+	return next.Serving.Version, k.leader.Advance(next.Expecting(table.Name, table.From, sourceOf(table.CopiedTable), table.Holds))
+}
+
+// Erasures serves admin.OpErasures.
+func (k *Keeper) Erasures(_ context.Context, table admin.CopiedTable) (schema.Use, error) {
+	state, err := k.leader.Rollouts().Copying(table.Name) // Until a version serves, the log may lack some.
+	if err != nil {
+		return schema.Use{}, err
+	}
+	return state.Data.ErasingCopy(table.From, sourceOf(table)), nil
+}
+
+func sourceOf(table admin.CopiedTable) schema.History {
+	return sealOf(kv.Inspection{Seal: table.Seal}).Histories[table.From]
 }

@@ -24,7 +24,10 @@ import (
 
 // A Past is the whole store as of one instant, on the local disk. It must be closed.
 type Past struct {
-	At      kv.Instant
+	At kv.Instant
+	// Edit, if set, changes each record of a table before it is visited or copied.
+	Edit func(value []byte) ([]byte, error)
+
 	archive *archive.Archive
 	dir     string
 	copies  map[int]*shardCopy
@@ -164,6 +167,9 @@ func (p *Past) fetch(ctx context.Context, c *shardCopy, from archive.Source) (er
 	if err = cmp.Or(err, v.Err()); err == nil && !reached && v.Instant() != p.At {
 		return fmt.Errorf("%w: its log breaks off at %v", archive.ErrDamaged, v.Instant())
 	}
+	if err == nil && c.was.Held && c.was.Restore.HasPartOfFile() {
+		return fmt.Errorf("at %v a restore had loaded only a part of its file; choose an instant before or after that restore", p.At)
+	}
 	return err
 }
 
@@ -191,7 +197,7 @@ func (p *Past) assignSlots(catalog archive.Catalog) error {
 		}
 	}
 	if len(missing) > 0 || doubtful {
-		return fmt.Errorf("the backup does not have every shard as of %v; it has %v, and no shard for the first seconds after it was added", p.At, catalog.Windows())
+		return fmt.Errorf("the backup does not have every shard as of %v; it has %v", p.At, catalog.Windows())
 	}
 	return nil
 }

@@ -83,12 +83,23 @@ func (p *Past) recordsOf(ctx context.Context, c *shardCopy, table string, visit 
 					return err
 				}
 			}
-			if e.Revision != 0 {
-				visit(e)
+			if e.Revision == 0 {
+				continue
 			}
+			if e.Value, err = p.edited(e.Value); err != nil {
+				return fmt.Errorf("key %.80q: %w", e.Name, err)
+			}
+			visit(e)
 		}
 		return ctx.Err()
 	})
+}
+
+func (p *Past) edited(value []byte) ([]byte, error) {
+	if p.Edit == nil {
+		return value, nil
+	}
+	return p.Edit(value)
 }
 
 // checkSubset fails if the table as has a record that table had not, since the two would be mixed.
@@ -96,6 +107,9 @@ func (p *Past) checkSubset(ctx context.Context, table string, into kv.Store, as 
 	return into.Scan(ctx, as, func(name string, there kv.Record) error {
 		key := kv.Key{Space: table, Name: name}
 		was, err := p.viewOf(key.Slot()).Outcome(key, p.viewOf)
+		if err == nil && was.Revision != 0 {
+			was.Value, err = p.edited(was.Value)
+		}
 		if err == nil && (was.Revision == 0 || !bytes.Equal(was.Value, there.Value)) {
 			return taken(kv.Key{Space: as, Name: name})
 		}
