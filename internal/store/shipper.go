@@ -24,6 +24,9 @@ import (
 
 const shipEvery = time.Second
 
+// errHeld keeps the backup's latest instant from being one at which the shard has a part of a file.
+var errHeld = errors.New("the shard ships nothing until its restore has ended")
+
 // backups is a server's part in the continuous backup.
 type backups struct {
 	cluster string
@@ -225,11 +228,16 @@ func (s *shipper) shipLog(ctx context.Context) error {
 		return err
 	}
 	var end archive.Segment
-	var settings kv.Settings
+	var in kv.Inspection
 	var needs kv.ShardSet
 	err := s.viewAnyShard(ctx, nil, func(v *shard.View) {
-		end, settings, needs = archive.Segment{Instant: v.Instant(), State: stateOf(v.Inspect())}, v.Settings(), v.Needs()
+		in = v.Inspect()
+		end, needs = archive.Segment{Instant: v.Instant(), State: stateOf(in)}, v.Needs()
 	})
+	if in.Held {
+		return errHeld
+	}
+	settings := in.Settings
 	if err == nil {
 		err = s.noteRemovals(ctx, settings.Map, end.Instant)
 	}
