@@ -32,6 +32,9 @@ const restoringFault = "a restore from a continuous backup has not ended; if `pl
 var errHalfRestored = errors.New("a restore from a continuous backup has begun to replace the shards, so they may not show one instant; " +
 	"run `placewell restore store` again with --replace, or give the restore up by starting every shard's servers empty")
 
+var errShardsChanging = errors.New("the store's shards or their servers are changing, or have changed since the restore began; " +
+	"let any `shard add`, `shard remove`, `shard move` or `replace` end, and run the restore again")
+
 // restore returns the zero value if none is under way in the present store.
 func (k *Keeper) restore() (loggedRestore, error) {
 	logged, err := restoreKey.Get(k.leader.Log())
@@ -47,7 +50,7 @@ func (k *Keeper) OrderRestore(ctx context.Context, order kv.RestoreOrder) (none 
 		return none, fmt.Errorf("a restore has no attempt %d with a phase %d", order.Attempt, order.Phase)
 	}
 	// This question is repeated for each server, and must not wait for a look at shards that are being emptied.
-	if logged, err := k.restore(); err != nil || order.Phase == kv.Replacing && logged.RestoreOrder == order {
+	if logged, err := k.restore(); err != nil || order.Phase == kv.Replacing && logged.Phase == order.Phase && logged.Attempt == order.Attempt {
 		return none, err
 	}
 	k.Editing.Lock()
@@ -65,6 +68,9 @@ func (k *Keeper) OrderRestore(ctx context.Context, order kv.RestoreOrder) (none 
 	}
 	if order.Phase != kv.Fetching && order.Attempt != logged.Attempt {
 		return none, kv.ErrRestoreDisplaced
+	}
+	if !order.Fits(topology) {
+		return none, errShardsChanging
 	}
 	k.restoreSeen = time.Now()
 	next := kv.RestoreOrder{Attempt: order.Attempt, Phase: max(order.Phase, logged.Phase)}

@@ -15,6 +15,18 @@ const (
 type RestoreOrder struct {
 	Attempt uint64
 	Phase   RestorePhase
+	// Map, once the run has one, is that for whose shards it has prepared its copies. It is not logged.
+	Map *Map `cbor:",omitempty"`
+}
+
+// Fits reports whether the order's copies are for the store as it is, and no seat is changing hands.
+func (o RestoreOrder) Fits(t *Topology) bool {
+	for i, in := range t.Shards {
+		if in.Members != nil && len(in.Members) != len(t.Map.Shards[i]) {
+			return false
+		}
+	}
+	return o.Map == nil || o.Map.sameShape(t.Map)
 }
 
 // Serves reports whether the shard takes clients' writes.

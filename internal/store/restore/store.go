@@ -45,6 +45,7 @@ type Store struct {
 	Say func(string)
 
 	attempt uint64
+	shards  *kv.Map // for which the copies have been prepared
 }
 
 // Managers log a restore, and decide whether it may go on.
@@ -67,7 +68,7 @@ func (r *Store) Run(ctx context.Context) (err error) {
 	if _, err := r.check(ctx, catalog, at); err != nil {
 		return err
 	}
-	r.attempt = kv.NewAttempt()
+	r.attempt, r.shards = kv.NewAttempt(), nil
 	if err := r.enter(ctx, kv.Fetching); err != nil {
 		return err
 	}
@@ -89,7 +90,7 @@ func (r *Store) Run(ctx context.Context) (err error) {
 	if err := past.rearrange(ctx, topology, mark); err != nil {
 		return err
 	}
-	past.acceptLoss = r.AcceptLoss
+	past.acceptLoss, r.shards = r.AcceptLoss, topology.Map
 	// Most of the later keys are read while the store still serves.
 	if err := past.keepLaterKeys(ctx, catalog, topology.Map, r.KeySpace); err != nil {
 		return err
@@ -127,7 +128,7 @@ func (r *Store) Run(ctx context.Context) (err error) {
 }
 
 func (r *Store) enter(ctx context.Context, phase kv.RestorePhase) error {
-	return r.Managers.OrderRestore(ctx, kv.RestoreOrder{Attempt: r.attempt, Phase: phase})
+	return r.Managers.OrderRestore(ctx, kv.RestoreOrder{Attempt: r.attempt, Phase: phase, Map: r.shards})
 }
 
 func (r *Store) group(servers []string) replica.Operator {
