@@ -3,14 +3,18 @@ package manager_test
 import (
 	"context"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/metrics"
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/manager/rollout"
+	"github.com/placewell/placewell/internal/store"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/pki"
 )
 
 func keeping(keepFor time.Duration, card string) admin.Deploy {
@@ -25,9 +29,15 @@ func (c *cluster) hasUser() bool {
 
 // cutTo returns at a deploy's cut.
 func (c *cluster) cutTo(d admin.Deploy) {
+	c.untilCut(func(ctx context.Context, progress func(admin.Rollout)) (admin.Rollout, error) {
+		return c.Deploy(ctx, c.binary("next"), d, progress)
+	})
+}
+
+func (c *cluster) untilCut(roll func(context.Context, func(admin.Rollout)) (admin.Rollout, error)) {
 	deploying, giveUp := context.WithCancel(c.Context())
 	defer giveUp()
-	_, err := c.Deploy(deploying, c.binary("next"), d, func(r admin.Rollout) {
+	_, err := roll(deploying, func(r admin.Rollout) {
 		if !r.Cut.IsZero() {
 			giveUp()
 		}
@@ -77,6 +87,7 @@ func TestAStoreThatIsTakenBackKeepsItsLongerExpiry(t *testing.T) {
 		restore(true)
 		c.reaches("done")
 		c.ok(c.AddShard(t.Context(), servers))
+		c.reaches("done")
 		time.Sleep(30 * time.Second)
 		c.equal(c.hasUser(), true)
 		c.mentions(c.tryDeploy(keeping(0, "string")), "the field Card is stored as int")
@@ -123,4 +134,74 @@ func TestARestoredBuildWaitsForMachinesThatReturnLate(t *testing.T) {
 		c.addPuppet("late")
 		c.eventually("the build serves", func() bool { return c.status().Serving != 0 })
 	})
+}
+
+func (c *cluster) shorten() {
+	brief := keeping(time.Minute, "")
+	brief.Expire = []string{"users"}
+	c.deployAll(brief)
+}
+
+// rollBack returns at the cut.
+func (c *cluster) rollBack() {
+	c.untilCut(func(ctx context.Context, progress func(admin.Rollout)) (admin.Rollout, error) {
+		return c.Rollback(ctx, admin.Deploy{}, progress)
+	})
+}
+
+func TestManagersThatLoseARollbackStillLearnItsExpiry(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c := startWithUser(t, keeping(time.Hour, ""))
+		c.shorten()
+		restore := c.backUp()
+		c.rollBack()
+		restore(false)
+		c.reaches("done")
+		time.Sleep(2 * time.Minute)
+		c.equal(c.hasUser(), true)
+	})
+}
+
+func TestRestoredManagersLearnAnExpiryFromAShardThatReturnsLate(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c := startCluster(t, 1, 1, shortLease)
+		shards := []*restartableStore{c.addRestartableStore(), c.addRestartableStore()}
+		if ada := (kv.Key{Space: "users", Name: "ada"}); c.storeClient().Map().RunOf(ada.Slot()).Owner == 1 {
+			slices.Reverse(shards)
+		}
+		owner, other := shards[0], shards[1]
+		c.deployAll(keeping(time.Hour, ""))
+		c.shorten()
+		record := kv.Write{Key: kv.Key{Space: "users", Name: "ada"}, Value: []byte{3, 0, 0, 0xa0}, Always: true, Version: 2}
+		_, _, err := c.storeClient().Swap(t.Context(), record)
+		c.ok(err)
+		restore := c.backUp()
+		owner.stop()
+		c.rollBack()
+		other.stop()
+		restore(false)
+		owner.start()
+		c.eventually("the build serves", func() bool { return c.status().Serving != 0 })
+		time.Sleep(2 * time.Minute)
+		other.start()
+		time.Sleep(time.Minute)
+		c.equal(c.hasUser(), true)
+		c.equal(must(c.Tables(t.Context()))(t)[0].KeepFor, time.Hour)
+	})
+}
+
+type restartableStore struct{ start, stop func() }
+
+func (c *cluster) addRestartableStore() *restartableStore {
+	s, address, dir, dialer := new(restartableStore), c.freeAddress(), c.TempDir(), c.dialer(pki.Store)
+	s.start = func() {
+		config := store.Config{
+			Address: address, Replicas: []string{address}, Dir: dir, Dialer: dialer, Credential: dialer.Credential,
+			CacheBytes: 8 << 20, Logger: c.logger(address), Metrics: new(metrics.Registry), Listener: c.listen(address),
+		}
+		s.stop = c.start(func(ctx context.Context) { _ = store.Run(ctx, config) })
+	}
+	s.start()
+	c.ok(c.AddShard(c.Context(), []string{address}))
+	return s
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -124,22 +123,6 @@ func TestWritesAfterAnOutageAreDatedAfterIt(t *testing.T) {
 	if writer.Instant() < sent {
 		t.Errorf("a write that was sent at %v is dated %v", sent, writer.Instant())
 	}
-}
-
-func TestTheFirstSecondsOfAnAddedShardCanBeRestored(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t)
-	c.addShard(1, "")
-	a := c.startBackup(c.backupDirectory())
-	c.addShard(1, "")
-	c.raiseFormat()
-	serving := kv.InstantOf(time.Now())
-	a.awaitShipped()
-	var wrong error
-	if !a.catalog().Restores(serving) {
-		wrong = fmt.Errorf("the backup has %v, and not %v", a.catalog().Windows(), serving)
-	}
-	knownbug.Expect(t, "instants-before-a-base", wrong)
 }
 
 func TestALeaderThatBeganFromACopyShipsTheLogOfTheOthers(t *testing.T) {

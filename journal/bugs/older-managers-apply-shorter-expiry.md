@@ -13,7 +13,11 @@
   If such a deploy is dropped by a restore or a generation, its fields and its longer expiry stay in the catalog.
 - **Test:** `TestManagersThatLoseACutStillLearnItsFieldsAndExpiry`, `TestAnOldDiskOfTheManagersDoesNotBringBackAShorterExpiry` and
   `TestAPassOfExpiryEndsWithItsLeaderOrItsLimit`.
-- **Notes:** A rollback does not wait for the seals, and the first version after a restore makes no promise, so each keeps the window of one look.
-  Healing, vacating and drains needed no change, as `TestOlderManagersTakeNothingFromTheStore` and `TestALateOrderVacatesNoLaterState` show. Erasures
+- **Second fix:** A rollback did not wait for the seals, nor did a deploy while no shard served. Restored managers also went by the first shard that answered.
+  Now every cut that lengthens a declared expiry waits until one shard has noted it. Restored managers expire nothing until they have read every seal.
+  So such a rollback takes a look at the shards longer, and waits while no shard takes writes. To wait for all shards was rejected, since one
+  dead shard would keep a bad build serving. `TestManagersThatLoseARollbackStillLearnItsExpiry` and `TestRestoredManagersLearnAnExpiryFromAShardThatReturnsLate`
+  each lost their record without it.
+- **Notes:** Healing, vacating and drains needed no change, as `TestOlderManagersTakeNothingFromTheStore` and `TestALateOrderVacatesNoLaterState` show. Erasures
   are covered by `TestRestoredManagersLearnThatANameWasErasedAndUsedAgain`. Settings go back with the build, and nothing but the lost log held the
   later ones.

@@ -8,5 +8,5 @@
   build starts or a record expires.
 - **Cost:** `shard add` of a forgotten store deploys the build again, and requests are refused until its cut.
 - **Test:** `TestAStoreThatIsTakenBackKeepsItsLongerExpiry`.
-- **Open:** In four later runs of the finder's script, the new version had begun to start before the seals were read. It was dropped with "deploy again", so
-  the script gave no verdict. A copy that deploys again found all 200 records.
+- **Second fix:** The new version usually began to start before the seals were read. It was then dropped with "deploy again", and nothing served. Now the
+  build is queued again under the next number. The same test requires it to serve, and failed without that.

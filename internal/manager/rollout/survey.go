@@ -14,6 +14,7 @@ type Histories = map[string]schema.History
 
 // Recalled returns the state that also knows the store's copies of the histories, or s if they add nothing.
 // It is for a restored state, in which no version writes. A green was admitted without them, and is dropped.
+// If nothing else would serve, the build that served is queued again.
 func (s *State) Recalled(wall time.Time, copies ...Histories) *State {
 	next := s.edit(0, func(s *State, _ *Rollout) {
 		for _, copied := range copies {
@@ -25,9 +26,26 @@ func (s *State) Recalled(wall time.Time, copies ...Histories) *State {
 		return s
 	}
 	if green := next.Active(); green.Phase == Starting {
-		return next.drop(green.Version, "the store has fields that the managers did not know of; deploy again", wall)
+		const cause = "the store has fields that the managers did not know of"
+		if green.FollowsRestore() && green.Version == next.Last {
+			return next.drop(green.Version, cause, wall).edit(0, func(s *State, _ *Rollout) {
+				s.Last++
+				green.ID = restoreID(s.Last)
+				s.Rollouts = append(s.Rollouts, Rollout{Request: green.Request, Version: s.Last, Phase: Queued, Requested: wall})
+			})
+		}
+		return next.drop(green.Version, cause+"; deploy again", wall)
 	}
 	return next
+}
+
+// Lengthened returns the state in which no table's expiry is shorter than in a copy of the histories.
+func (s *State) Lengthened(copied Histories) *State {
+	return s.edit(0, func(s *State, _ *Rollout) {
+		for table, h := range copied {
+			s.Data.Lengthen(table, h.KeepFor)
+		}
+	})
 }
 
 // Copying returns the state in which records may be copied into a table, as writes of the serving version.

@@ -152,7 +152,7 @@ func shipsDespite(err error) bool { return err == nil || errors.Is(err, errDoubt
 
 // checkBackedUp refuses a new shard that would end the continuous backup, given one of its servers.
 func (k *Keeper) checkBackedUp(ctx context.Context, next *kv.Map, server string) error {
-	if plan, err := k.backupPlan(&kv.Topology{Map: next}); !plan.Stops() && shipsDespite(err) {
+	if k.backsUp(&kv.Topology{Map: next}) {
 		if d, _ := k.client.Describe(ctx, server); d.Database != "" { // It has just answered a probe.
 			return errors.New("a PostgreSQL shard cannot be part of the continuous backup; run `placewell backup stop` first")
 		}

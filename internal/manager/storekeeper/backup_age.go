@@ -37,6 +37,8 @@ type backupState struct {
 
 	measuring sync.Mutex
 	reach     reach
+	// unshipped has, for each shard, when it was first seen to serve and not to ship in its present generation.
+	unshipped map[kv.ShardID]sighting
 }
 
 // advance returns the reach that follows r, by the shards' accounts.

@@ -42,11 +42,11 @@ func (k *Keeper) expire() {
 // Each names the serving version, so the shards refuse it if they have seen a later one serve alone.
 func (k *Keeper) expiries() (expiries []walk.Expiry) {
 	state := k.leader.Rollouts()
-	if state.Restored || k.shards.Load() == nil {
+	if state.Restored || k.shards.Load() == nil || k.hasUnreadSeals() {
 		return nil
 	}
 	// A version that is starting may be cut to while a chore is on its way.
-	ahead := state.Data.Clone()
+	ahead := withNextExpiries(state).Data
 	ahead.Histories = ahead.PromisedHistories()
 	for table, keepFor := range ahead.Expiries() {
 		expiries = append(expiries, walk.Expiry{Table: table, KeepFor: keepFor, Version: state.Serving.Version})

@@ -27,6 +27,10 @@ func recalled(topology *kv.Topology, state *rollout.State) *rollout.State {
 	if !state.Restored {
 		return state
 	}
+	// Restored managers promise nothing to the seals, so a longer expiry is logged before its cut.
+	if lacksNextExpiries(state.Data.Histories, state) {
+		state = withNextExpiries(state)
+	}
 	var copies []rollout.Histories
 	for _, in := range topology.Shards {
 		copies = append(copies, sealOf(in).Histories)
@@ -93,7 +97,10 @@ func (k *Keeper) syncHistories(ctx context.Context) error {
 		}
 		return err
 	}
-	return k.copyHistories(ctx, topology, state)
+	if err := k.readLateSeals(topology); err != nil {
+		return err
+	}
+	return k.copyHistories(ctx, topology, k.leader.Rollouts())
 }
 
 // latestSealed returns the latest version that the seals know of. A seal from an earlier generation may be another cluster's.
@@ -113,7 +120,7 @@ func withHistories(in kv.Inspection, state *rollout.State) []byte {
 	next.Histories = state.Data.Histories
 	// Restored managers would take their own promise for news from the store.
 	if !state.Restored {
-		next.Histories = state.Data.PromisedHistories()
+		next.Histories = withNextExpiries(state).Data.PromisedHistories()
 	}
 	unchanged := reflect.DeepEqual(old, sealOf(kv.Inspection{Seal: must.Get(records.Encode(next))}))
 	next.CopiedAt = copyDate{state.Last, in.Settings.Generation}
@@ -124,7 +131,7 @@ func withHistories(in kv.Inspection, state *rollout.State) []byte {
 	return encoded
 }
 
-// awaitsHistories reports whether a shard that serves has yet to note what the next cut promises. A rollback waits for nothing.
+// awaitsHistories reports whether a shard that serves has yet to note what the next cut promises. A rollback waits only as in awaitsExpiries.
 func awaitsHistories(topology *kv.Topology, state *rollout.State) bool {
 	green := state.Active()
 	if green.Phase != rollout.Starting || green.HasServed() || reflect.DeepEqual(state.Data.PromisedHistories(), state.Data.Histories) {

@@ -143,6 +143,11 @@ func (k *Keeper) Doubt(state *rollout.State, tables []schema.Table) string {
 	case topology != nil && awaitsHistories(topology, state):
 		k.work.Ring()
 		return "the store's shards are noting its fields"
+	case k.shards.Load() != nil && awaitsExpiries(topology, state):
+		k.work.Ring()
+		return "a shard of the store must note its longer expiry"
+	case topology != nil && k.awaitsBases(topology, state):
+		return "the continuous backup is copying the shards' files; `placewell backup stop` would end this wait"
 	case !relies(state, tables) || k.shards.Load() == nil:
 		return ""
 	case topology == nil:
@@ -176,6 +181,11 @@ func (k *Keeper) Permit(state, next *rollout.State) error {
 		build, _ := state.Check(queued.Request) // Whether it passes is what may be in doubt.
 		if doubt := k.Doubt(state, build.Tables); doubt != "" {
 			return errors.New(doubt)
+		}
+	}
+	if state.Restored && !next.Restored {
+		if err := k.noteUnreadSeals(state); err != nil {
+			return err
 		}
 	}
 	if k.shards.Load() == nil || state.Data.Promised().Covers(next.Data.Promised()) {

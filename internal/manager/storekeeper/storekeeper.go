@@ -184,6 +184,9 @@ func (k *Keeper) install(ctx context.Context) error {
 	if err := k.sealNewest(ctx, topology); err != nil {
 		return err
 	}
+	if k.awaitsNewestBase(topology) {
+		return k.client.SetUpNewest(ctx, topology.Map)
+	}
 	if err := k.client.Install(ctx, topology.Map); errors.Is(err, context.DeadlineExceeded) {
 		return nil
 	} else if err != nil {
@@ -191,7 +194,7 @@ func (k *Keeper) install(ctx context.Context) error {
 	}
 	k.Editing.Lock()
 	defer k.Editing.Unlock()
-	if k.shards.Load() != topology.Map || k.unshippedLeaver(topology) >= 0 {
+	if k.shards.Load() != topology.Map || k.unshippedLeaver(topology) >= 0 || k.restoring() {
 		return nil
 	}
 	return k.replace(topology.Map.Settled(), false)

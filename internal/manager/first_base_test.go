@@ -1,0 +1,58 @@
+package manager_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/placewell/placewell/internal/store/archive"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// startBackup returns a check that the store can, in the end, be restored to every instant since a time.
+func (c *cluster) startBackup() (wantAllSince func(time.Time)) {
+	target := kv.BackupTarget{Location: c.TempDir()}
+	backup := must(archive.Open(target))(c.T)
+	c.ok(backup.Claim(c.Context(), archive.Owner{Cluster: c.Dialer.Credential.Cluster(), Store: c.storeClient().Map().Store()}))
+	c.ok(c.PlanBackup(c.Context(), kv.BackupPlan{Target: target, Retention: time.Hour}))
+	var catalog archive.Catalog
+	awaitShipped := func() time.Time {
+		now := time.Now()
+		c.eventually("the backup has the present", func() bool {
+			time.Sleep(100 * time.Millisecond)
+			catalog = must(backup.Catalog(c.Context(), archive.EveryShard))(c.T)
+			return catalog.Latest() >= kv.InstantOf(now)
+		})
+		return now
+	}
+	awaitShipped()
+	return func(at time.Time) {
+		for end := awaitShipped(); !at.After(end); at = at.Add(10 * time.Millisecond) {
+			if !catalog.Restores(kv.InstantOf(at)) {
+				c.Fatalf("the backup has %v, and not %v", catalog.Windows(), kv.InstantOf(at))
+			}
+		}
+	}
+}
+
+func TestTheFirstSecondsOfAnAddedShardCanBeRestored(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c := startWithUser(t, withCard(""))
+		wantAllSince, began := c.startBackup(), time.Now()
+		c.addStore()
+		wantAllSince(began)
+	})
+}
+
+func TestTheFirstSecondsOfAGenerationCanBeRestored(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c := startCluster(t, 1, 1, shortLease)
+		address, stop := c.addStore()
+		c.deployAll(withCard(""))
+		wantAllSince := c.startBackup()
+		stop()
+		c.startStore(address)
+		must(c.ResetShards(t.Context()))(t)
+		c.eventually("the build serves", func() bool { return c.status().Serving > 1 })
+		wantAllSince(time.Now())
+	})
+}
