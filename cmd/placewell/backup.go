@@ -121,6 +121,7 @@ func restoreCommand() *cobra.Command {
 	managers.MarkFlagsMutuallyExclusive("forget-shards", "take-over")
 	restore := &cobra.Command{Use: "restore", Short: "Bring back the managers, the store or one table from a backup"}
 	restore.AddCommand(operate(managers, func(ctx context.Context, o operator) (err error) {
+		fmt.Fprintln(o.out, "a credential that was revoked after this file was written will work again, unless a store server or node remembers that")
 		if *takeOver {
 			err = o.TakeOver(ctx, o.args[0])
 		} else {

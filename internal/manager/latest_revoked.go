@@ -10,24 +10,28 @@ import (
 // latestService gives a manager the revocations of a leader that has just proved that it leads.
 const latestService = "latest revocations"
 
-var opLatestRevocations = rpc.Op[struct{}, *pki.Revocations](215)
+// opLatestRevocations takes the role that asks to join.
+var opLatestRevocations = rpc.Op[pki.Role, *pki.Revocations](215)
 
 func (m *manager) serveLatestRevocations(server *rpc.Server) {
 	mux := rpc.NewMux()
-	command(m, mux, opLatestRevocations, func(r *leaderState, _ context.Context, _ struct{}) (*pki.Revocations, error) {
-		return r.Credential.Revocations(), nil
+	command(m, mux, opLatestRevocations, func(r *leaderState, _ context.Context, joiner pki.Role) (*pki.Revocations, error) {
+		return r.Credential.Revocations(), r.checkMayJoin(joiner)
 	})
 	server.Handle(latestService, []pki.Role{pki.Manager}, mux.Accept)
 }
 
 // learnRevocations fails unless this manager now knows of every revocation that has been confirmed.
-func (m *manager) learnRevocations(ctx context.Context) error {
+func (m *manager) learnRevocations(ctx context.Context, joiner pki.Role) error {
 	if leader := m.knownLeader(); leader != "" && leader != m.Address {
-		latest, err := opLatestRevocations.CallOnce(ctx, m.Dialer, leader, rpc.Target{Role: pki.Manager, Service: latestService}, struct{}{})
+		latest, err := opLatestRevocations.CallOnce(ctx, m.Dialer, leader, rpc.Target{Role: pki.Manager, Service: latestService}, joiner)
 		m.Credential.Revoke(latest)
 		return err
 	}
 	r, err := m.leading()
+	if err == nil {
+		err = r.checkMayJoin(joiner)
+	}
 	if err != nil {
 		return err
 	}

@@ -69,6 +69,8 @@ type leaderState struct {
 	notices    notice.Board
 	// raised says that the log is in this release's format.
 	raised atomic.Bool
+	// restorer is the value of records.Restorer.
+	restorer atomic.Pointer[string]
 	// alone is the value of aloneKey.
 	alone atomic.Uint64
 	// oldMoves counts the modules started by the moves of versions that are gone.
@@ -113,8 +115,10 @@ func (r *leaderState) load() error {
 	r.raised.Store(raised)
 	alone, errAlone := aloneKey.Get(log)
 	r.alone.Store(alone)
+	restorer, errRestorer := records.Restorer.Get(log)
+	r.restorer.Store(&restorer)
 	servers, errServers := serversKey.Get(log)
-	if err := errors.Join(r.loadDescent(log), errServers, errRaised, errAlone, err1, err2, err3, err4, err5, err6, err7, err8, r.enforceLogged()); err != nil {
+	if err := errors.Join(r.loadDescent(log), errRestorer, errServers, errRaised, errAlone, err1, err2, err3, err4, err5, err6, err7, err8, r.enforceLogged()); err != nil {
 		return err
 	}
 	if state == nil {

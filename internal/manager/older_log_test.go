@@ -7,14 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/placewell/placewell/internal/base/metrics"
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/manager/rollout"
-	"github.com/placewell/placewell/internal/store"
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/transport/pki"
 )
 
 func keeping(keepFor time.Duration, card string) admin.Deploy {
@@ -193,14 +190,8 @@ func TestRestoredManagersLearnAnExpiryFromAShardThatReturnsLate(t *testing.T) {
 type restartableStore struct{ start, stop func() }
 
 func (c *cluster) addRestartableStore() *restartableStore {
-	s, address, dir, dialer := new(restartableStore), c.freeAddress(), c.TempDir(), c.dialer(pki.Store)
-	s.start = func() {
-		config := store.Config{
-			Address: address, Replicas: []string{address}, Dir: dir, Dialer: dialer, Credential: dialer.Credential,
-			CacheBytes: 8 << 20, Logger: c.logger(address), Metrics: new(metrics.Registry), Listener: c.listen(address),
-		}
-		s.stop = c.start(func(ctx context.Context) { _ = store.Run(ctx, config) })
-	}
+	s, address, dir := new(restartableStore), c.freeAddress(), c.TempDir()
+	s.start = func() { s.stop = c.startStoreIn(dir, address) }
 	s.start()
 	c.ok(c.AddShard(c.Context(), []string{address}))
 	return s

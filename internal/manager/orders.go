@@ -60,7 +60,7 @@ func (d *dispatcher) pass() time.Duration {
 	}
 	// Until the picture is whole, nodes do best to keep the orders that they have.
 	unplanned := func(p *placer) bool { return p.placement.Load() == nil && (!d.began || p.release.Adopts != 0) }
-	if snapshot.Partial || slices.ContainsFunc(placers, unplanned) || d.ctx.Err() != nil {
+	if snapshot.Partial || slices.ContainsFunc(placers, unplanned) || d.ctx.Err() != nil || !d.began && d.uninformed() {
 		return time.Second
 	}
 	d.began = true

@@ -64,6 +64,9 @@ func (m *manager) learnGeneration(id pki.Identity) {
 func (v *revoker) run() {
 	defer v.managers.Close()
 	defer v.storeServers.Close()
+	var informing sync.WaitGroup
+	defer informing.Wait()
+	informing.Go(v.getInformed)
 	var logged *pki.Revocations
 	for v.ctx.Err() == nil {
 		v.spread(v.ctx)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/metrics"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/enrol"
 	"github.com/placewell/placewell/internal/store"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/pki"
@@ -17,10 +18,15 @@ import (
 
 // startStore starts an empty server of a shard whose other servers are replicas.
 func (c *cluster) startStore(address string, replicas ...string) (stop func()) {
+	return c.startStoreIn(c.TempDir(), address, replicas...)
+}
+
+func (c *cluster) startStoreIn(dir, address string, replicas ...string) (stop func()) {
 	dialer := c.dialer(pki.Store)
 	config := store.Config{
-		Address: address, Replicas: append([]string{address}, replicas...), Dir: c.TempDir(), Dialer: dialer, Credential: dialer.Credential,
+		Address: address, Replicas: append([]string{address}, replicas...), Dir: filepath.Join(dir, "shard"), Dialer: dialer, Credential: dialer.Credential,
 		CacheBytes: 8 << 20, Logger: c.logger(address), Metrics: new(metrics.Registry), Listener: c.listen(address),
+		Register: must(enrol.OpenBlocklist(dir, dialer.Credential))(c.T).Serve,
 	}
 	return c.start(func(ctx context.Context) { _ = store.Run(ctx, config) })
 }

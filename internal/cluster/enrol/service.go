@@ -26,7 +26,7 @@ var sign = rpc.Op[request, []byte](1)
 
 // Serve signs certificates on a manager. A renewal needs neither a leader nor a quorum. A join with a token is refused unless
 // learn has just fetched the latest revocations, since an empty or outdated manager cannot tell whether the token or the name was revoked.
-func Serve(server *rpc.Server, authority *pki.Authority, learn func(context.Context) error) {
+func Serve(server *rpc.Server, authority *pki.Authority, learn func(context.Context, pki.Role) error) {
 	server.Handle(service, []pki.Role{"", pki.Node, pki.Store}, func(_ context.Context, peer rpc.Peer) rpc.Handler {
 		mux := rpc.NewMux()
 		sign.Handle(mux, func(ctx context.Context, r request) ([]byte, error) {
@@ -36,8 +36,8 @@ func Serve(server *rpc.Server, authority *pki.Authority, learn func(context.Cont
 			if peer.Role != "" {
 				return authority.Sign(r.Role, r.Name, peer.Generation, r.PublicKey)
 			}
-			if !learnSoon(ctx, learn) {
-				return nil, outcome.Refused("this manager has not heard from a leader; members join after `placewell bootstrap` or `placewell restore managers`")
+			if err := learnSoon(ctx, learn, r.Role); err != nil {
+				return nil, outcome.Refused("this manager has not heard from a leader; members join after `placewell bootstrap` or `placewell restore managers`: %v", err)
 			}
 			revoked := server.Credential.Revocations()
 			if revoked.Count(pki.TokenSubject(r.Token)) > 0 {
@@ -50,15 +50,14 @@ func Serve(server *rpc.Server, authority *pki.Authority, learn func(context.Cont
 }
 
 // learnSoon tries for a little while, so that members join as soon as their cluster is founded.
-func learnSoon(ctx context.Context, learn func(context.Context) error) bool {
+func learnSoon(ctx context.Context, learn func(context.Context, pki.Role) error, joiner pki.Role) error {
 	ctx, cancel := context.WithTimeout(ctx, catchUpTime)
 	defer cancel()
-	for learn(ctx) != nil {
-		if !sleep.For(ctx, catchUpTime/20) {
-			return false
+	for {
+		if err := learn(ctx, joiner); err == nil || !sleep.For(ctx, catchUpTime/20) {
+			return err
 		}
 	}
-	return true
 }
 
 // permit lets a token holder join, a member renew its own certificate, and a

@@ -178,7 +178,8 @@ func (c *Client) restore(ctx context.Context, path string, as standing) error {
 	if err != nil {
 		return err
 	}
-	first, err := records.Command(records.Original, records.Restored.Set(&records.Restore{ForgetStores: as == beside}), records.Heir.Set(as == asHeir))
+	first, err := records.Command(records.Original,
+		records.Restorer.Set(c.Dialer.Credential.Identity().Serial), records.Restored.Set(&records.Restore{ForgetStores: as == beside}), records.Heir.Set(as == asHeir))
 	if err != nil {
 		return err
 	}

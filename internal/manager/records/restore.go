@@ -7,6 +7,9 @@ const Restored = Key[*Restore]("restored")
 // Heir is set by the same command. It is the operator's word that the backup's cluster has ended, wherever that ran.
 const Heir = Key[bool]("heir")
 
+// Restorer is set by that command too, to the serial number of the operator's certificate. It is deleted once the managers have learnt the later revocations.
+const Restorer = Key[string]("restorer")
+
 // Restore describes a restore from a backup.
 type Restore struct {
 	// ForgetStores drops the shard map, because the shards were lost too.

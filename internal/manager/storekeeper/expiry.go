@@ -22,6 +22,9 @@ func (k *Keeper) expire() {
 	}
 	for leading := k.ctx; sleep.For(leading, lookEvery); {
 		wanted := k.expiries()
+		if k.hasUnreadSeals() {
+			wanted = nil
+		}
 		for e, stop := range running {
 			if !slices.Contains(wanted, e) {
 				stop()
@@ -42,7 +45,7 @@ func (k *Keeper) expire() {
 // Each names the serving version, so the shards refuse it if they have seen a later one serve alone.
 func (k *Keeper) expiries() (expiries []walk.Expiry) {
 	state := k.leader.Rollouts()
-	if state.Restored || k.shards.Load() == nil || k.hasUnreadSeals() {
+	if state.Restored || k.shards.Load() == nil {
 		return nil
 	}
 	// A version that is starting may be cut to while a chore is on its way.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/metrics"
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/enrol"
 	"github.com/placewell/placewell/internal/manager"
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/store"
@@ -196,7 +197,7 @@ func (w *world) start(s *server) {
 		} else {
 			err = store.Run(h.Alive, store.Config{
 				Dir: dir, Listener: h, Address: h.Address, Replicas: members, Credential: dialer.Credential, Dialer: dialer, Logger: logger,
-				CacheBytes: 1 << 20, Metrics: registry,
+				CacheBytes: 1 << 20, Metrics: registry, Register: must.Get(enrol.OpenBlocklist(dir, dialer.Credential)).Serve,
 			})
 		}
 		ended <- err

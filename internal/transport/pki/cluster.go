@@ -1,5 +1,10 @@
 package pki
 
+import (
+	"io"
+	"maps"
+)
+
 // A Cluster is one group of managers, and the members that follow it. Several can share a signing key, as a
 // rehearsal of a restore does with the real cluster, so a certificate does not say which one its holder is in.
 type Cluster struct {
@@ -35,6 +40,36 @@ type Membership interface {
 	Cluster() Cluster
 	// Admit may refuse a connection from a caller that names its cluster.
 	Admit(caller Role, theirs Cluster) error
+}
+
+// A Screener is a Membership that may refuse a peer which is not known to be revoked.
+type Screener interface{ Screen(peer Identity) error }
+
+// Admit returns an error if a peer is revoked or screened out. Otherwise conn is closed if the peer is revoked before Release.
+func (c *Credential) Admit(conn io.Closer, peer Identity) error {
+	if err := c.screen(peer); err != nil {
+		return err
+	}
+	return c.guard.Admit(conn, peer)
+}
+
+// Rescreen closes each connection whose peer is now screened out.
+func (c *Credential) Rescreen() {
+	c.guard.mu.Lock()
+	open := maps.Clone(c.open)
+	c.guard.mu.Unlock()
+	for conn, peer := range open {
+		if c.screen(peer) != nil {
+			conn.Close()
+		}
+	}
+}
+
+func (c *Credential) screen(peer Identity) error {
+	if screener, ok := c.Membership().(Screener); ok {
+		return screener.Screen(peer)
+	}
+	return nil
 }
 
 // SetMembership applies to the connections that are opened from now on.
