@@ -188,11 +188,8 @@ func (h *Home) check(theirs pki.Cluster) error {
 	if theirs.ID == 0 || own.ID == 0 || theirs.ID == own.ID {
 		return nil
 	}
-	listed := h.Listed()
-	added := shared(theirs.Managers, listed) - shared(theirs.Managers, own.Listed)
-	corrected := !slices.Equal(listed, own.Listed) && HasMostOf(theirs.Managers, listed) || 2*added > len(theirs.Managers)
 	successor := theirs.Heir && theirs.Lineage == own.Lineage && !slices.Contains(own.Rivals, theirs.ID) && time.Since(h.heard) > silentAfter
-	if HasMostOf(theirs.Managers, own.Managers) || corrected || successor {
+	if HasMostOf(theirs.Managers, own.Managers) || successor || correctedFor(theirs.Managers, own.Listed, h.Listed()) {
 		return nil
 	}
 	return fmt.Errorf("the managers %s are %w, and have not taken the place of %s; to change to them, list them in the credential file, or delete %s and start again",

@@ -153,3 +153,12 @@ func TestAMemberRefusesALeaderThatLacksARecovery(t *testing.T) {
 	wantRefusal(t, "one that has only caught the recovery's term", h.Meet(after(1, 12), true))
 	must.Pass(t, h.Meet(after(2, 20), true))
 }
+
+func TestAFileMayBeCorrectedWithHostNames(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	must.Pass(t, openHome(t, dir, []string{"localhost:1"}).Meet(pki.Cluster{ID: 1, Lineage: 7, Managers: []string{"127.0.0.1:1"}}, true))
+	corrected := openHome(t, dir, []string{"localhost:2"})
+	wantRefusal(t, "managers that it does not list", corrected.Meet(pki.Cluster{ID: 3, Lineage: 9, Managers: []string{"127.0.0.1:3"}}, true))
+	must.Pass(t, corrected.Meet(pki.Cluster{ID: 2, Lineage: 8, Managers: []string{"127.0.0.1:2"}}, true))
+}
