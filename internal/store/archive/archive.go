@@ -106,9 +106,9 @@ func (a *Archive) putPacked(ctx context.Context, name string, content []byte) er
 }
 
 func (a *Archive) getPacked(ctx context.Context, name string) ([]byte, error) {
-	packed, err := insist(ctx, a, reading(a, name, io.ReadAll))
+	packed, err := read(ctx, a, name, io.ReadAll)
 	if err != nil {
-		return nil, lossOf(err)
+		return nil, err
 	}
 	end := max(len(packed)-sha256.Size, 0)
 	if !bytes.Equal(packed[end:], checksum(name, packed[:end])) {

@@ -107,7 +107,7 @@ func (a *Archive) putFile(ctx context.Context, chain, path string, shared map[st
 	}
 	hash := hex.EncodeToString(digest.Sum(nil))
 	if object = cmp.Or(a.unlisted[hash], shared[hash]); object != "" {
-		if err := a.readFile(ctx, chain, object, discardGently(ctx)); !errors.Is(err, ErrDamaged) && !errors.Is(err, errBrokeOff) {
+		if err := a.readFile(ctx, chain, object, discardGently(ctx)); !errors.Is(err, ErrDamaged) {
 			return object, err
 		}
 	}
@@ -181,13 +181,13 @@ func (a *Archive) FetchBase(ctx context.Context, chain string, b Base, dir strin
 // readFile has use read all of a file's object, perhaps more than once, and checks it against its hash.
 func (a *Archive) readFile(ctx context.Context, chain, object string, use func(io.Reader) error) error {
 	name := chain + filesFolder + object
-	hash, err := insist(ctx, a, reading(a, name, func(content io.Reader) (string, error) {
+	hash, err := read(ctx, a, name, func(content io.Reader) (string, error) {
 		digest := sha256.New()
 		err := use(io.TeeReader(content, digest))
 		return hex.EncodeToString(digest.Sum(nil)), err
-	}))
+	})
 	if err == nil && hash != hashIn(object) {
 		return fmt.Errorf("%w: %s does not match its checksum", ErrDamaged, name)
 	}
-	return lossOf(err)
+	return err
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"net/url"
 	"strings"
 
@@ -60,6 +61,9 @@ func (b *bucket) put(ctx context.Context, name string, content io.Reader, size i
 
 func (b *bucket) get(ctx context.Context, name string) (io.ReadCloser, error) {
 	content, _, _, err := b.client.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
+	if minio.ToErrorResponse(err).StatusCode >= http.StatusInternalServerError {
+		return nil, fmt.Errorf("%w: %w", errBrokeOff, err)
+	}
 	return content, notExistIfAbsent(name, err)
 }
 

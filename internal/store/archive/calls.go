@@ -70,12 +70,31 @@ func call[T any](ctx context.Context, a *Archive, limit time.Duration, work func
 func insist[T any](ctx context.Context, a *Archive, work func(ctx context.Context, progress func()) (T, error)) (result T, err error) {
 	for range readTries {
 		result, err = call(ctx, a, a.stalledAfter, work)
-		if !errors.Is(err, errStalled) && !errors.Is(err, errBrokeOff) {
+		if !mayPass(err) {
 			break
 		}
 	}
 	return result, err
 }
+
+// read gives use an object that must exist. One that keeps failing, in a target whose label can be read, is damaged:
+// a service that checks its own disks breaks off its answer, and serves no wrong byte.
+func read[T any](ctx context.Context, a *Archive, name string, use func(io.Reader) (T, error)) (T, error) {
+	result, err := insist(ctx, a, reading(a, name, use))
+	if !mayPass(err) {
+		return result, lossOf(err)
+	}
+	if _, down := a.label(ctx); down != nil {
+		return result, err
+	}
+	// An outage may have ended just before the label was read.
+	if result, err = call(ctx, a, a.stalledAfter, reading(a, name, use)); mayPass(err) {
+		return result, fmt.Errorf("%w: %s cannot be read: %w", ErrDamaged, name, err)
+	}
+	return result, lossOf(err)
+}
+
+func mayPass(err error) bool { return errors.Is(err, errStalled) || errors.Is(err, errBrokeOff) }
 
 // reading returns the work of giving an object's content to use.
 func reading[T any](a *Archive, name string, use func(io.Reader) (T, error)) func(context.Context, func()) (T, error) {

@@ -3,11 +3,13 @@ package archive
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path"
 	"strings"
+	"syscall"
 
 	"github.com/google/renameio/v2"
 )
@@ -114,6 +116,9 @@ func (d directory) get(_ context.Context, name string) (content io.ReadCloser, e
 		content, err = root.Open(name)
 		return err
 	})
+	if errors.Is(err, syscall.EIO) {
+		return nil, fmt.Errorf("%w: %w", errBrokeOff, err)
+	}
 	return content, err
 }
 

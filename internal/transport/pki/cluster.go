@@ -55,9 +55,9 @@ func (c *Credential) Admit(conn io.Closer, peer Identity) error {
 
 // Rescreen closes each connection whose peer is now screened out.
 func (c *Credential) Rescreen() {
-	c.guard.mu.Lock()
+	c.mu.Lock()
 	open := maps.Clone(c.open)
-	c.guard.mu.Unlock()
+	c.mu.Unlock()
 	for conn, peer := range open {
 		if c.screen(peer) != nil {
 			conn.Close()
