@@ -160,6 +160,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [check-meetings](check-meetings.md) | Where transactions, counters, tasks and indexes meet moves and restores |
 | [check-cases](check-cases.md) | A model-labelled run of every script that shows a former bug |
 | [promises](promises.md) | A model-labelled list of the promises of v0.7.0 |
+| [promises-settled](promises-settled.md) | The 52 places where its manual promised less than the brief, or contradicted itself |
 | [changed-tests](changed-tests.md) | A model's review of the tests that changed after v0.5.0 |
 | [fault-tracing](fault-tracing.md) | Tying each failed request to a machine, and the fault goals at peak load |
 | [names](names.md) | Private names that were replaced; older entries use the old ones |
