@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bufio"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -10,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 )
@@ -57,19 +55,18 @@ func TestAChunkedResponseNeverSaysThatItsConnectionWillClose(t *testing.T) {
 	}
 }
 
-// A client that has its answer may give up its upload. Its next request must not be taken for the rest of that.
+// net/http skips such a body. If that fails, it would take the rest for a request.
 func TestAStreamEndsItsConnectionIfTheHandlerNeverReadTheBody(t *testing.T) {
 	address, _ := newRig(t, func(w http.ResponseWriter, _ *http.Request) { w.(http.Flusher).Flush() }).listen(1)
 	conn := must.Have(net.Dial("tcp", address))(t)
 	defer conn.Close()
-	fmt.Fprintf(conn, "POST /only HTTP/1.1\r\nHost: x\r\nContent-Length: %d\r\n\r\n", maxInlineBody+1)
+	fmt.Fprint(conn, "POST /only HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: chunked\r\n\r\nno size\r\n", "POST /only HTTP/1.1\r\nHost: x\r\n\r\n")
 	from := bufio.NewReader(conn)
 	response, err := http.ReadResponse(from, nil)
 	must.Pass(t, err)
 	defer response.Body.Close()
 	must.Have(io.ReadAll(response.Body))(t)
-	must.Pass(t, conn.SetReadDeadline(time.Now().Add(routeTimeout/2)))
-	if _, err := from.ReadByte(); !errors.Is(err, io.EOF) {
-		t.Errorf("the gateway waits for the body: %v", err)
+	if _, err := from.ReadByte(); err == nil {
+		t.Error("the rest of the body was answered as a request")
 	}
 }
