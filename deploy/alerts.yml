@@ -27,6 +27,10 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "A shard is lost or silent, or the program cannot read its records. Run `placewell status`."}
+      - alert: PlacewellBadReleaseServes
+        expr: placewell_fleet_conditions{kind="bad_release_serves"} > 0
+        labels: {severity: page}
+        annotations: {summary: "A bad release could not be rolled back, and still serves. Run `placewell status`."}
       - alert: PlacewellPlacementStuck
         expr: placewell_placement_stuck == 1
         for: 5m
