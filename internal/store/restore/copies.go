@@ -77,6 +77,9 @@ func Fetch(ctx context.Context, from *archive.Archive, catalog archive.Catalog, 
 	}
 	err = p.each(ctx, func(ctx context.Context, i int, c *shardCopy) error { return p.fetchSound(ctx, c, sources[i]) })
 	if err == nil {
+		err = p.dropStrays()
+	}
+	if err == nil {
 		err = p.assignSlots(catalog)
 	}
 	if err != nil {
