@@ -29,6 +29,9 @@ import (
 // silentAfter is how long a server's managers go unheard before it believes that they may have stopped.
 const silentAfter = 3 * time.Second
 
+// headStart is longer than the managers take to elect a leader.
+const headStart = 6 * time.Second
+
 // ErrOtherCluster marks managers or a caller that a member refuses, although they have its signing key.
 var ErrOtherCluster = errors.New("another cluster with the same signing key")
 
@@ -39,6 +42,8 @@ type Tie struct {
 	Listed []string `json:"listed"`
 	// Rivals holds the IDs of the clusters that the member has left, or has seen running beside its own.
 	Rivals []uint64 `json:"rivals,omitempty"`
+	// Forebears holds the lineages of the clusters at whose addresses its own was founded.
+	Forebears []uint64 `json:"forebears,omitempty"`
 }
 
 // A Home decides which cluster a member or an operator's command belongs to. It is safe for concurrent use.
@@ -52,6 +57,8 @@ type Home struct {
 	// Path names the file that keeps the Tie, and Save, if set, writes that.
 	Path string
 	Save func(Tie) error
+
+	opened time.Time
 
 	mu          sync.Mutex
 	tie, saved  Tie
@@ -67,7 +74,7 @@ func HomeOf(credential *pki.Credential) *Home {
 
 // OpenHome keeps the member's credential to the cluster that its directory names.
 func (m Member) OpenHome(credential *pki.Credential) error {
-	h := &Home{Listed: m.listed, Known: m.Managers, Path: filepath.Join(m.Dir, "cluster")}
+	h := &Home{Listed: m.listed, Known: m.Managers, opened: time.Now(), Path: filepath.Join(m.Dir, "cluster")}
 	h.Save = func(tie Tie) error {
 		text, err := json.Marshal(tie)
 		if err != nil {
@@ -154,8 +161,24 @@ func (h *Home) hear(theirs pki.Cluster) error {
 	return nil
 }
 
+// Candidates returns the managers that a server may ask to take it.
+func (h *Home) Candidates() []string {
+	if h.Tie().ID != 0 {
+		return h.Known()
+	}
+	return h.firstCandidates()
+}
+
+// firstCandidates gives the credential file's list a head start, since a server of v0.7.0 remembered whichever managers had polled it.
+func (h *Home) firstCandidates() []string {
+	if time.Since(h.opened) < headStart {
+		return h.Listed()
+	}
+	return h.Known()
+}
+
 func (h *Home) knows(theirs pki.Cluster) bool {
-	return shared(h.Known(), slices.Concat(theirs.Managers, theirs.Spares)) > 0
+	return shared(h.firstCandidates(), slices.Concat(theirs.Managers, theirs.Spares)) > 0
 }
 
 // Meet is called when a manager that was asked names its cluster. It refuses any that must not
@@ -188,7 +211,8 @@ func (h *Home) check(theirs pki.Cluster) error {
 	if theirs.ID == 0 || own.ID == 0 || theirs.ID == own.ID {
 		return nil
 	}
-	successor := theirs.Heir && theirs.Lineage == own.Lineage && !slices.Contains(own.Rivals, theirs.ID) && time.Since(h.heard) > silentAfter
+	related := theirs.Lineage == own.Lineage || slices.Contains(own.Forebears, theirs.Lineage)
+	successor := theirs.Heir && related && !slices.Contains(own.Rivals, theirs.ID) && time.Since(h.heard) > silentAfter
 	if HasMostOf(theirs.Managers, own.Managers) || successor || correctedFor(theirs.Managers, own.Listed, h.Listed()) {
 		return nil
 	}
@@ -200,7 +224,7 @@ func (h *Home) join(theirs pki.Cluster) {
 	if theirs.ID == 0 {
 		return
 	}
-	next := Tie{Cluster: theirs, Listed: h.Listed(), Rivals: h.tie.Rivals}
+	next := Tie{Cluster: theirs, Listed: h.Listed(), Rivals: h.tie.Rivals, Forebears: h.tie.Forebears}
 	next.Spares = nil
 	if theirs.ID == h.tie.ID {
 		if theirs.Lineage == 0 {
@@ -213,6 +237,9 @@ func (h *Home) join(theirs pki.Cluster) {
 		}
 	} else if h.tie.ID != 0 {
 		next.Rivals = union(next.Rivals, h.tie.ID)
+		if HasMostOf(theirs.Managers, h.tie.Managers) {
+			next.Forebears = union(next.Forebears, h.tie.Lineage)
+		}
 	}
 	changed := !reflect.DeepEqual(next, h.tie)
 	h.tie = next

@@ -162,3 +162,25 @@ func TestAFileMayBeCorrectedWithHostNames(t *testing.T) {
 	wantRefusal(t, "managers that it does not list", corrected.Meet(pki.Cluster{ID: 3, Lineage: 9, Managers: []string{"127.0.0.1:3"}}, true))
 	must.Pass(t, corrected.Meet(pki.Cluster{ID: 2, Lineage: 8, Managers: []string{"127.0.0.1:2"}}, true))
 }
+
+func TestAnUpgradedServerPrefersTheManagersInItsFile(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		must.Pass(t, Member{Dir: dir}.RememberManagers(elsewhere))
+		h := openHome(t, dir, production.Managers)
+		wantRefusal(t, "a poll by those that it remembers", h.Admit(pki.Manager, rehearsal))
+		if asked := h.Candidates(); !slices.Equal(asked, production.Managers) {
+			t.Errorf("it asks %v", asked)
+		}
+		time.Sleep(headStart)
+		must.Pass(t, h.Admit(pki.Manager, rehearsal)) // They may be its own, which have moved.
+	})
+}
+
+func TestAnHeirTakesOverFromASecondBootstrap(t *testing.T) {
+	t.Parallel()
+	h := openHome(t, t.TempDir(), production.Managers)
+	again := pki.Cluster{ID: 9, Lineage: 9, Managers: production.Managers}
+	must.Pass(t, errors.Join(h.Meet(production, true), h.Meet(again, true), h.Meet(successor, true)))
+}

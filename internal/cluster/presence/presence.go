@@ -206,6 +206,9 @@ func (a *Agent) obey(order Order) {
 // hello tells every manager of this server, and obeys and returns the leader's answer.
 func (a *Agent) hello(ctx context.Context) Order {
 	managers, report := a.Member.Managers(), a.report()
+	if a.home != nil {
+		managers = a.home.Candidates()
+	}
 	answers := make(chan Order, len(managers))
 	for _, address := range managers {
 		go func() {
