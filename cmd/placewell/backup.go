@@ -122,6 +122,7 @@ func restoreCommand() *cobra.Command {
 	restore := &cobra.Command{Use: "restore", Short: "Bring back the managers, the store or one table from a backup"}
 	restore.AddCommand(operate(managers, func(ctx context.Context, o operator) (err error) {
 		fmt.Fprintln(o.out, "a credential that was revoked after this file was written will work again, unless a store server or node remembers that")
+		fmt.Fprintln(o.out, "the settings go back to those in this file, so deploy again with --config if you have rotated a key since")
 		if *takeOver {
 			err = o.TakeOver(ctx, o.args[0])
 		} else {
