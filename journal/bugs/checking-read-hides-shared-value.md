@@ -7,6 +7,12 @@
 **Fix.** A write may rest on any earlier read. A `Put` or `Delete` fails if its record was read and then changed, unless one goroutine did all three. A function may still replace its own change,
 since that is what the same lines do to a variable. A call tells its caller if its goroutines replaced each other's changes.
 
-**Cost.** Goroutines that take turns at `Get` and `Put` under a mutex are refused, and must use `Update`. They make the same accesses in the same order as the mistake. So is a `Put` after two goroutines' `Update`s.
+**Cost.** A `Put` is refused after two goroutines' `Update`s, and after turns at a record that some other goroutine has only read.
+
+**A wrong guess.** The rule at first also refused goroutines that take turns at `Get` and `Put`. That failed a correct booking, whose two debits run one after the other on goroutines.
+So a read on which its own goroutine has written does not count against another that has read for itself. These two histories then both commit, and have the same accesses in the same order:
+
+1. One goroutine reads and writes. Another then reads, and writes that value plus one.
+2. One goroutine reads, writes, and hands on the old value. Another then reads, drops what it got, and writes the old value plus one.
 
 **Test.** `TestAValueFromAnotherGoroutineOverwritesNoChange`, which was an expected failure, and `TestAnyReadMayBeHandedToAnyGoroutine`. Both passed 20 runs with the race detector under load.

@@ -26,13 +26,10 @@ func TestAHandedValueOverwritesNoChange(t *testing.T) {
 	})
 }
 
-// The runtime cannot tell these legs from those of the next test.
-func TestGoroutinesThatTakeTurnsAtARecordMustUpdateIt(t *testing.T) {
+func TestGoroutinesMayReadAndPutInTurn(t *testing.T) {
 	inEachLayout(t, func(t *testing.T, p *placewelltest.Program) {
-		turns := func(leg step) step { return inTurn(sideBySide(leg), sideBySide(inFar(leg)), sideBySide(leg), leg) }
-		wantLostChange(t, "Put", state.Atomically(p.Context(), turns(inTurn(getA, putA))))
-		wantError(t, state.Atomically(p.Context(), turns(inTurn(getA, addToA))), nil)
-		wantBalances(p.Context(), t, map[string]int{"a": 4})
+		leg := inTurn(getA, putA)
+		wantError(t, state.Atomically(p.Context(), inTurn(sideBySide(leg), sideBySide(inFar(leg)), sideBySide(leg), leg)), nil)
 	})
 }
 

@@ -12,8 +12,8 @@ import (
 // access by the goroutine that makes it, from its start to its return. So the verdict depends neither on the layout nor on a method's own goroutines.
 //
 // Invariant: no Put or Delete commits if its record may have been read and then changed before it, unless one goroutine did all three.
-// The runtime cannot see where a value goes, so the write may rest on any read. The one exception is that the scope's own
-// function may replace its own change, whoever has read the record: nobody hands it work.
+// The runtime cannot see where a value goes, so the write may rest on any read. But goroutines may take turns at reading and
+// then changing it. And the scope's own function may replace its own change, whoever has read the record: nobody hands it work.
 
 var errLostChange = errors.New("the transaction wrote nothing, because a Put or Delete could have lost a change that another of its calls or goroutines " +
 	"made after the record was read; use Update for a record that they share")
@@ -89,10 +89,19 @@ func (s *Scope) checkPair(put, change *access) {
 		if read == change {
 			how = gotValue // An edit gives its result.
 		}
-		if read.precedes(put, how) && (read == change || read.start < change.end) && (!alone || read.by != put.by) {
+		if read.precedes(put, how) && (read == change || read.start < change.end) && (!alone || read.by != put.by) && !s.isEarlierTurn(read, put) {
 			s.breakOff(errLostChange)
 		}
 	}
+}
+
+// isEarlierTurn reports whether two goroutines have each read the record for a change of their own. The scope's function may have handed its value out too.
+func (s *Scope) isEarlierTurn(read, put *access) bool {
+	return read.by != put.by && read.by != ownStrand &&
+		slices.ContainsFunc(s.accesses, func(a access) bool { return a.by == put.by && a.precedes(put, sawValue) }) &&
+		slices.ContainsFunc(s.accesses, func(a access) bool {
+			return a.by == read.by && a.usage&changedValue != 0 && read.precedes(&a, sawValue)
+		})
 }
 
 func (read *access) precedes(put *access, how usage) bool {

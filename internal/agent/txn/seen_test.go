@@ -112,12 +112,7 @@ func TestAWriteMayReplaceOnlyTheChangesOfItsOwnGoroutine(t *testing.T) {
 					wantLostChange(t, fmt.Sprint("gathered ", c, w), state.Atomically(p.Context(), inTurn(addToA, nested(inTurn(sideBySide(getA), sideBySide(inTurn(getA, change)), write)))))
 					wantError(t, state.Atomically(p.Context(), inTurn(read, change, write)), nil)
 					wantError(t, state.Atomically(p.Context(), inTurn(read, inNear(sideBySide(change)), write)), nil)
-					inTurns := state.Atomically(p.Context(), inTurn(sideBySide(change), sideBySide(inTurn(read, write)), addToA))
-					if readChanges, changeReads := r == 1 || r == 2, c != 1; readChanges && changeReads {
-						wantLostChange(t, fmt.Sprint("in turns ", r, c, w), inTurns)
-					} else {
-						wantError(t, inTurns, nil)
-					}
+					wantError(t, state.Atomically(p.Context(), inTurn(sideBySide(change), sideBySide(inTurn(read, write)), addToA)), nil)
 				}
 			}
 		}
