@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"os"
-	"sync"
 	"testing"
 	"time"
 
@@ -27,31 +26,32 @@ func TestDisksThatLackOnlyTheCommitsSinceTheLastReminderDoNotServe(t *testing.T)
 	c.wantStopBeforeAbsence(c.store(), anyKey)
 }
 
+func TestAStaleReminderDoesNotVouchForOldDisks(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	servers := c.addRemindedShard(3, "")
+	others, away := servers[:2], servers[2]
+	c.remind(c.shownMark(), servers...)
+	away.stopReminders()
+	began := time.Now()
+	must.Eventually(t, "its reminder is old", func() bool { return time.Since(began) > 2*kv.TestifyWithin })
+
+	// No server can tell these disks from old ones.
+	restartTogether(others, func(string) error { return nil })
+	leader := c.serving(servers)
+	if confirms(t, c.store(), 2*time.Second) {
+		t.Error("the shard serves before the managers have spoken")
+	}
+	c.remind(c.shownMark(), leader)
+	overwrite(t, c.store(), anyKey, "later")
+}
+
 // storeWithout returns a client that cannot reach one server.
 func (c *cluster) storeWithout(s *server) kv.Store {
 	hangsUp := proxy(c.t, clientHost, func() string { return "" }, nil)
 	c.detours = map[string]string{s.config.Address: hangsUp}
 	defer func() { c.detours = nil }()
 	return c.store()
-}
-
-// keepReminding is a leading manager that reaches some servers, and never learns of a later commit than seen.
-func (c *cluster) keepReminding(seen kv.Mark, servers ...*server) {
-	ctx := c.t.Context()
-	var calls sync.WaitGroup
-	seen.Shard = c.shards.ID(0)
-	reminder, umpire := kv.Reminder{Seen: seen, Lasting: true}, kv.NewUmpire(c.manager, context.Context.Err)
-	for _, s := range servers {
-		address := s.config.Address
-		calls.Go(func() {
-			for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
-				if standing, err := c.manager.Remind(ctx, address, reminder); err == nil {
-					_ = umpire.Answer(ctx, address, standing.Bid, reminder)
-				}
-			}
-		})
-	}
-	c.t.Cleanup(calls.Wait)
 }
 
 func betweenServers(from, to string) bool {
@@ -84,11 +84,12 @@ func TestServersThatAreCutApartDoNotServeTwoDatabases(t *testing.T) {
 	original, c := startPostgres(t), newCluster(t)
 	servers := c.addRemindedShard(2, original.URL(original.Address))
 	staying, moved := servers[0], servers[1]
-	c.keepReminding(c.shownMark(), servers...)
+	seen := c.shownMark()
 	moved.stop()
 	c.network.block(betweenServers)
 	served, other := c.storeWithout(moved), c.storeWithout(staying)
 	moved.restartOn(copyOf(t, original))
+	c.remind(seen, servers...)
 
 	// The copy lacks nothing yet, so either database may serve.
 	must.Eventually(t, "a database confirms a write", func() bool {
@@ -103,11 +104,13 @@ func TestAServerThatOnlyClientsReachStopsBeforeACopyServes(t *testing.T) {
 	original, c := startPostgres(t), newCluster(t)
 	servers := c.addRemindedShard(2, original.URL(original.Address))
 	staying, moved := servers[0], servers[1]
-	c.keepReminding(c.shownMark(), moved)
+	seen := c.shownMark()
+	staying.stopReminders()
 	ofOriginal, ofCopy, copied := c.storeWithout(moved), c.storeWithout(staying), copyOf(t, original)
 	c.network.block(betweenServers)
 	moved.config.Dir = t.TempDir()
 	moved.restartOn(copied)
+	c.remind(seen, moved)
 	must.Eventually(t, "the copy serves, as after a failover", func() bool { return confirms(t, ofCopy, time.Second) })
 	wantNoService(t, ofOriginal)
 }
@@ -120,8 +123,11 @@ func TestAPostgresShardOutlastsItsLeasesWithoutManagersOrWithoutAServer(t *testi
 		began := time.Now()
 		must.Eventually(t, what, func() bool { return time.Since(began) > kv.DatabaseLeaseOver && confirms(t, client, kv.RetryTimeout) })
 	}
+	for _, s := range servers {
+		s.stopReminders()
+	}
 	outlast("the shard serves with no manager")
-	c.keepReminding(c.shownMark(), servers...)
+	c.remind(c.shownMark(), servers...)
 	servers[0].stop()
 	database.Crash()
 	must.Pass(t, database.Start())

@@ -33,6 +33,7 @@ type cluster struct {
 	authority *pki.Authority
 	network   *network
 	manager   *kv.Client
+	umpire    *kv.Umpire
 	shards    *kv.Map
 	hosts     int
 	dir       string
@@ -47,6 +48,7 @@ type cluster struct {
 func newCluster(t *testing.T) *cluster {
 	c := &cluster{t: t, authority: must.Have(pki.NewAuthority())(t), network: newNetwork(t), dir: t.TempDir()}
 	c.manager = c.client(pki.Manager)
+	c.umpire = kv.NewUmpire(c.manager, context.Context.Err)
 	return c
 }
 
@@ -79,12 +81,14 @@ type server struct {
 	t       *testing.T
 	config  store.Config
 	backend atomic.Value // the address behind the proxy
-	stop    func()
+	// stop ends the server, and stopReminders what cluster.remind has begun.
+	stop, stopReminders func()
 }
 
 func (s *server) host() string { return hostOf(s.config.Address) }
 
 func (s *server) start() {
+	s.stopReminders()
 	s.config.Metrics = new(metrics.Registry)
 	s.config.Listener = must.Have(net.Listen("tcp", s.host()+":0"))(s.t)
 	s.backend.Store(s.config.Listener.Addr().String())
@@ -110,7 +114,7 @@ func (s *server) start() {
 func (c *cluster) startServers(count int, database string) (servers []*server, addresses []string) {
 	for range count {
 		c.hosts++
-		host, s := fmt.Sprintf("127.0.7.%d", c.hosts), &server{t: c.t}
+		host, s := fmt.Sprintf("127.0.7.%d", c.hosts), &server{t: c.t, stopReminders: func() {}}
 		s.backend.Store("")
 		dialer := c.dialer(pki.Store, host)
 		s.config = store.Config{

@@ -20,7 +20,7 @@ func (s *server) viewRecords(ctx context.Context, requests []*kv.Request, read f
 	var refused error
 	known := s.history.evidence()
 	err := s.view(ctx, requests, func(v *shard.View) {
-		switch awaited := known.awaited(v); {
+		switch awaited := s.history.awaited(known, v); {
 		case v.Stopped():
 			refused = errStopped
 		case awaited != nil:

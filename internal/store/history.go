@@ -210,7 +210,7 @@ func (h *history) check(b *shard.Batch, known evidence) error {
 		return err
 	}
 	h.rivalled.Store(nil)
-	if err := known.awaited(b.View); err != nil {
+	if err := h.awaited(known, b.View); err != nil {
 		return err
 	}
 	if !h.tenure.allows(leaseNeeded(b.View), 0) {
@@ -231,7 +231,7 @@ func (s *server) afterFailedCheck(ctx context.Context, b *shard.Batch, jobs []*j
 		s.callRoll(ctx, b)
 		return jobs, true
 	}
-	s.borrowReminder(ctx, b.Settings())
+	s.borrowReminder(ctx, b.View)
 	s.report(err)
 	endAll(jobs, err)
 	return nil, false

@@ -68,8 +68,9 @@ func checkShard(t *testing.T, dir, address string) {
 	c := newCluster(t)
 	dialer := c.dialer(pki.Store, hostOf(address))
 	only := &server{
-		t:      t,
-		config: store.Config{Dir: dir, Address: address, Replicas: []string{address}, Dialer: dialer, Credential: dialer.Credential},
+		stopReminders: func() {},
+		t:             t,
+		config:        store.Config{Dir: dir, Address: address, Replicas: []string{address}, Dialer: dialer, Credential: dialer.Credential},
 	}
 	only.start()
 	defer only.stop()

@@ -1,8 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"context"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/placewell/placewell/internal/base/fanout"
 	"github.com/placewell/placewell/internal/base/outcome"
@@ -15,6 +18,10 @@ import (
 
 var errUnreminded = outcome.Refused("this server has yet to hear from the leading manager whether the shard has lost writes")
 
+// staleAfter is by how much a reminder may precede the leader or the start of a database that it vouches for.
+// It lets a new leader go on at once, but not one that has been paused or cut off.
+const staleAfter = 2 * time.Second
+
 // reminders holds what the managers have told a server of its shard's history.
 type reminders struct {
 	latest atomic.Pointer[kv.Reminder]
@@ -24,6 +31,20 @@ type reminders struct {
 	// expected makes the server wait for a reminder whatever its rows say, since they may have gone back.
 	// It ends when the server finds no shard in them, or meets a manager that sends none.
 	expected atomic.Bool
+
+	mu sync.Mutex
+	// source is the shard.View.Source that the server last read, and staleBefore the least Since of a reminder for that.
+	source, staleBefore uint64
+}
+
+// leastSince returns the earliest kv.Stopwatch from which a reminder vouches for some rows.
+func (r *reminders) leastSince(v *shard.View) uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if v.Source() != r.source && v.Err() == nil {
+		r.source, r.staleBefore = v.Source(), max(r.staleBefore, kv.Stopwatch()-uint64(staleAfter))
+	}
+	return r.staleBefore
 }
 
 // meet takes note of a caller. While a manager of the previous release runs, no shard has been promised reminders.
@@ -70,11 +91,11 @@ func (e evidence) commitsFor(v *shard.View) []kv.Mark {
 }
 
 // awaited returns the refusal of a server that has yet to hear from some witness of the rows, or nil.
-func (e evidence) awaited(v *shard.View) error {
-	switch {
+func (h *history) awaited(e evidence, v *shard.View) error {
+	switch least := h.reminders.leastSince(v); {
 	case !v.NeedsReminder(e.expected):
 		return nil
-	case e.Seen.Shard != v.Settings().ID() || e.outdated:
+	case e.Seen.Shard != v.Settings().ID() || e.outdated || e.Since < least:
 		return errUnreminded
 	case e.hearing:
 		return errHearing
@@ -84,7 +105,15 @@ func (e evidence) awaited(v *shard.View) error {
 
 // remind serves kv.OpRemind.
 func (h *history) remind(_ context.Context, reminder kv.Reminder) (standing kv.Standing, _ error) {
-	h.reminders.latest.Store(&reminder)
+	standing.Stopwatch = kv.Stopwatch()
+	if reminder.Since > standing.Stopwatch {
+		reminder.Since = 0 // An earlier process gave it.
+	}
+	// A new leader of the managers has no Since to give, but has recalled the last reminder.
+	last := h.evidence().Since
+	if reminder.Since = cmp.Or(reminder.Since, last); reminder.Since >= last {
+		h.reminders.latest.Store(&reminder)
+	}
 	h.tenure.extend(reminder.Granted)
 	if standing.Mark = h.latest(); h.fault() == nil {
 		standing.Bid = h.tenure.askManagers()
@@ -94,17 +123,19 @@ func (h *history) remind(_ context.Context, reminder kv.Reminder) (standing kv.S
 
 // recall serves kv.OpRecall.
 func (h *history) recall(context.Context, struct{}) (kv.Reminder, error) {
-	return h.evidence().Reminder, nil
+	reminder := h.evidence().Reminder
+	reminder.Age = time.Duration(kv.Stopwatch() - reminder.Since)
+	return reminder, nil
 }
 
 // seen serves kv.OpSeen.
 func (h *history) seen(context.Context, struct{}) (kv.Mark, error) { return h.evidence().Seen, nil }
 
 // borrowReminder asks the shard's other servers for theirs, in case the leading manager cannot reach this one.
-func (s *server) borrowReminder(ctx context.Context, of kv.Settings) {
-	r := &s.history.reminders
-	own := r.latest.Load()
-	if own != nil && own.Seen.Shard == of.ID() || r.asking.Swap(true) {
+func (s *server) borrowReminder(ctx context.Context, v *shard.View) {
+	r, of := &s.history.reminders, v.Settings()
+	own, least := r.latest.Load(), r.leastSince(v)
+	if own != nil && own.Seen.Shard == of.ID() && own.Since >= least || r.asking.Swap(true) {
 		return
 	}
 	go func() {
@@ -112,8 +143,10 @@ func (s *server) borrowReminder(ctx context.Context, of kv.Settings) {
 		ctx, cancel := context.WithTimeout(ctx, stallAfter)
 		defer cancel()
 		fanout.All(of.Map.Shards[of.Index], func(address string) (taken bool, _ error) {
+			asked := kv.Stopwatch()
 			theirs, err := s.peers.Recall(ctx, address)
-			return err == nil && theirs.Seen.Shard == of.ID() && r.latest.CompareAndSwap(own, &theirs), err
+			theirs.Since = asked - min(asked, uint64(theirs.Age/9*11)) // The other's clock may be slow.
+			return err == nil && theirs.Seen.Shard == of.ID() && theirs.Since >= least && r.latest.CompareAndSwap(own, &theirs), err
 		})
 	}()
 }

@@ -1,23 +1,42 @@
 package store_test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
-// remind tells some servers of the first shard what the managers have seen of it.
+// remind is a leading manager that tells some servers of the first shard what it has seen, until each is restarted.
 func (c *cluster) remind(seen kv.Mark, servers ...*server) {
 	seen.Shard = c.shards.ID(0)
 	for _, s := range servers {
-		must.Eventually(c.t, "the server is reminded", func() bool {
-			_, err := c.manager.Remind(c.t.Context(), s.config.Address, kv.Reminder{Seen: seen, Lasting: true})
-			return err == nil
+		s.stopReminders()
+		ctx, cancel := context.WithCancel(c.t.Context())
+		address, reminder := s.config.Address, kv.Reminder{Seen: seen, Lasting: true}
+		send := func() bool {
+			standing, err := c.manager.Remind(ctx, address, reminder)
+			reminder.Since = standing.Stopwatch
+			return err == nil && c.umpire.Answer(ctx, address, standing.Bid, reminder) == nil
+		}
+		for range 2 {
+			must.Eventually(c.t, "the server is reminded", send)
+		}
+		var sending sync.WaitGroup
+		sending.Go(func() {
+			for sleep.For(ctx, 100*time.Millisecond) {
+				send()
+			}
 		})
+		s.stopReminders = func() { cancel(); sending.Wait() }
+		c.t.Cleanup(s.stopReminders)
 	}
 }
 

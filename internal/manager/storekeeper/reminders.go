@@ -22,7 +22,7 @@ const (
 func (k *Keeper) remindServers() {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	var busy sync.Map
+	var busy, stopwatches sync.Map
 	umpire := kv.NewUmpire(k.client, k.leader.Confirm)
 	for recalled := false; k.ctx.Err() == nil; sleep.For(k.ctx, remindEvery) {
 		shards := k.shards.Load()
@@ -34,12 +34,14 @@ func (k *Keeper) remindServers() {
 			recalled = true
 		}
 		for _, i := range shards.Present() {
-			reminder := k.reminderFor(shards, i)
 			for _, address := range shards.Shards[i] {
 				if _, called := busy.LoadOrStore(address, true); !called {
 					calls.Go(func() {
 						defer busy.Delete(address)
-						k.remind(address, reminder, umpire)
+						last, _ := stopwatches.Load(address)
+						reminder := k.reminderFor(shards, i)
+						reminder.Since, _ = last.(uint64)
+						stopwatches.Store(address, k.remind(address, reminder, umpire))
 					})
 				}
 			}
@@ -68,16 +70,18 @@ func (k *Keeper) reminderFor(shards *kv.Map, shard int) kv.Reminder {
 	return reminder
 }
 
-func (k *Keeper) remind(address string, reminder kv.Reminder, umpire *kv.Umpire) {
+// remind returns the server's kv.Stopwatch, or 0.
+func (k *Keeper) remind(address string, reminder kv.Reminder, umpire *kv.Umpire) uint64 {
 	ctx, cancel := context.WithTimeout(k.ctx, tellFor)
 	defer cancel()
 	// A server that does not answer is reported by the healer.
 	standing, err := k.client.Remind(ctx, address, reminder)
 	if err != nil {
-		return
+		return 0
 	}
 	if k.progress.advance(standing.Mark) {
 		k.work.Ring()
 	}
 	_ = umpire.Answer(ctx, address, standing.Bid, reminder) // The server bids again in the next round.
+	return standing.Stopwatch
 }

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"context"
+	"time"
 
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -24,6 +25,10 @@ type Reminder struct {
 	Others []Mark `cbor:",omitempty"`
 	// Lasting means that every later leader of the managers sends reminders too, so the shard may wait for them.
 	Lasting bool
+	// Since is a Standing.Stopwatch that the server gave before the managers read Seen. A reminder may lie in a socket for any time.
+	Since uint64 `cbor:",omitempty"`
+	// Age, in the reply to OpRecall, is the time since then.
+	Age time.Duration `cbor:",omitempty"`
 	// Granted is a Bid that the server has made, if the Umpire has granted that.
 	Granted Bid `cbor:",omitzero"`
 }
@@ -33,6 +38,8 @@ type Standing struct {
 	// Mark is that of the server's own last commit.
 	Mark
 	Bid Bid `cbor:",omitzero"`
+	// Stopwatch is the server's, for the next Reminder.
+	Stopwatch uint64
 }
 
 // Remind calls OpRemind at one server.

@@ -18,7 +18,7 @@ const (
 	// TestifyWithin is how long a server that has started gives the shard's clients to find it.
 	TestifyWithin = 2 * time.Second
 	// attendEvery is how often a quiet client checks its path, while it knows of a commit that the managers may not.
-	attendEvery = 250 * time.Millisecond
+	attendEvery = 500 * time.Millisecond
 	// maxTestimony bounds the clocks in a Testimony.
 	maxTestimony = 64
 )
