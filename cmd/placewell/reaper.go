@@ -40,7 +40,7 @@ func reapIfInit(*cobra.Command, []string) error {
 			return fmt.Errorf("waiting for its children: %w", err)
 		case pid != child.Process.Pid:
 		case status.Signaled():
-			os.Exit(128 + int(status.Signal())) // as a shell reports it
+			exitBySignal("the server was killed", status.Signal())
 		default:
 			os.Exit(status.ExitStatus())
 		}

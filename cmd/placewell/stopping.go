@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"log/slog"
+	"os"
 	"os/signal"
 	"sync"
 	"syscall"
@@ -20,10 +21,26 @@ func explainStop(cmd *cobra.Command) (done func()) {
 	}
 	explain := sync.OnceFunc(func() { slog.Info("stopping", "cause", context.Cause(ctx)) })
 	disarm := context.AfterFunc(ctx, explain)
+	signals := make(chan os.Signal, 2)
+	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
+	go func() {
+		<-signals
+		if second, sent := <-signals; sent {
+			exitBySignal("exiting at once, on a second signal", second.(syscall.Signal))
+		}
+	}()
 	return func() {
 		if disarm(); ctx.Err() != nil {
 			explain()
 		}
 		release()
+		signal.Stop(signals)
+		close(signals)
 	}
+}
+
+// exitBySignal ends the process with the status that a shell reports for a signal.
+func exitBySignal(why string, s syscall.Signal) {
+	slog.Error(why, "signal", s.String())
+	os.Exit(128 + int(s))
 }
