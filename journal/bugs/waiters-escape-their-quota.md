@@ -8,6 +8,6 @@
   wait. If the whole burst arrived before many had started, all of it passed the check, and all of it started later.
   The waiters also had a quota of their own, so the two together could have 140% of the descriptors.
 - **Fix:** A request that has waited is checked again before it starts. One route's running and waiting requests together get at most 70% of the descriptors.
-  The case then passed 30 runs of 30. Its refused clients keep their connections, so the node still has no descriptor for about a second, until it may close those.
+  The case then passed 30 runs of 30. Its refused clients keep their connections, which left the node without a descriptor for about a second, until [a later fix](connections-take-every-descriptor.md).
 - **Cost:** A request that does not wait pays nothing. Under a low limit on open files, fewer may wait.
 - **Test:** `TestWaitersCannotStartBeyondTheQuota` and `TestWaitersLeaveDescriptorsFree`.

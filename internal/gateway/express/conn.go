@@ -95,6 +95,7 @@ func (c *conn) serve() {
 		}
 	}
 	c.Close()
+	c.server.open.Add(-1)
 }
 
 // arrived waits for the first bytes of a request.

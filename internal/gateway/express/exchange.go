@@ -75,7 +75,7 @@ func (x *Exchange) LocalAddr() netip.AddrPort { return x.conn.local }
 // reports true, the handler may do no more with the response. Otherwise it has done nothing.
 func (x *Exchange) Respond(status int, fields header.List, body []byte) bool {
 	untouched := len(x.header) == 0 && x.status == 0 && x.full == nil
-	return untouched && len(body) <= maxResponse && !x.conn.server.closing.Load() && x.encode(status, fields, body)
+	return untouched && len(body) <= maxResponse && !x.conn.server.endsConnections() && x.encode(status, fields, body)
 }
 
 func (x *Exchange) encode(status int, fields header.List, body []byte) (plain bool) {
@@ -166,7 +166,7 @@ func (x *Exchange) inFull() http.ResponseWriter {
 // finish ends the response, and reports whether the lane may keep the connection.
 func (x *Exchange) finish(returned bool) (keep bool) {
 	if returned && len(x.encoded) == 0 && x.full == nil {
-		if x.conn.server.closing.Load() {
+		if x.conn.server.endsConnections() {
 			x.header.Set("Connection", "close")
 		}
 		if !x.encode(cmp.Or(x.status, http.StatusOK), header.Of(x.header, nil), x.held()) {

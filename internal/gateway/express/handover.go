@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/sleep"
@@ -61,6 +62,8 @@ type handover struct {
 	// taken ends once a request has reached the handler, or the connection is closed.
 	taken context.Context
 	take  context.CancelFunc
+	// closed may be called more than once.
+	closed func()
 }
 
 // secureHandover is how net/http learns that a handover has TLS.
@@ -91,6 +94,7 @@ func (h *handover) NetConn() net.Conn { return h.Conn }
 
 func (h *handover) Close() error {
 	h.take()
+	defer h.closed()
 	return h.Conn.Close()
 }
 
@@ -110,6 +114,8 @@ func (c *conn) handOver(read string, first chan *borrowedWriter) *handover {
 	_ = c.SetReadDeadline(time.Time{})
 	h := &handover{Conn: c.Conn, again: append([]byte(read), c.unread...), first: first}
 	h.taken, h.take = context.WithCancel(context.Background())
+	open := &c.server.open
+	h.closed = sync.OnceFunc(func() { open.Add(-1) })
 	if c.tls != nil {
 		c.server.handed.give(secureHandover{h, c.tls})
 	} else {
@@ -142,6 +148,9 @@ func (s *Server) serveInFull(w http.ResponseWriter, r *http.Request) {
 		h.take()
 	}
 	if ok && r.ProtoMajor == 1 {
+		if s.endsConnections() && r.Header.Get("Upgrade") == "" {
+			w.Header().Set("Connection", "close")
+		}
 		h.framing.serve(s.handler, w, r)
 		return
 	}

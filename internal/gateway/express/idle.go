@@ -2,6 +2,7 @@ package express
 
 import (
 	"cmp"
+	"crypto/tls"
 	"math"
 	"net"
 	"net/http"
@@ -22,17 +23,38 @@ const (
 )
 
 // MaxConns leaves an eighth of the descriptors to the rest of the process.
-func MaxConns() int {
-	descriptors := syscall.Rlimit{Cur: math.MaxInt32}
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors) // without it, only the cores count
-	return min(connsPerCore*min(runtime.GOMAXPROCS(0), 8), int(min(descriptors.Cur, math.MaxInt32)/8*7))
+func MaxConns() int { return min(connsPerCore*min(runtime.GOMAXPROCS(0), 8), descriptors()/8*7) }
+
+func descriptors() int {
+	limit := syscall.Rlimit{Cur: math.MaxInt32}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // without it, only the cores count
+	return int(min(limit.Cur, math.MaxInt32))
+}
+
+// awaitRoom leaves new connections in the kernel's queue while mostConns are open.
+func (s *Server) awaitRoom() {
+	for int(s.open.Load()) >= s.mostConns && !s.closing.Load() {
+		s.makeRoom()
+	}
+}
+
+func (s *Server) makeRoom() {
+	s.mu.Lock()
+	s.reclaim()
+	s.mu.Unlock()
+	time.Sleep(acceptPause)
+}
+
+// endsConnections reports whether a response should be the last on its connection. Those
+// that are never idle for long would otherwise keep new clients out for good.
+func (s *Server) endsConnections() bool {
+	return s.closing.Load() || int(s.open.Load()) >= s.mostConns-s.mostConns/32
 }
 
 // noteState keeps track of the connections that net/http has. One that has yet to send a whole head is idle.
 func (s *Server) noteState(conn net.Conn, state http.ConnState) {
 	if state == http.StateNew {
 		s.inFull.Store(conn, new(atomic.Int64))
-		s.inFullCount.Add(1)
 	}
 	entry, ok := s.inFull.Load(conn)
 	if !ok {
@@ -45,7 +67,9 @@ func (s *Server) noteState(conn net.Conn, state http.ConnState) {
 		idleSince.Store(math.MaxInt64)
 	case http.StateHijacked, http.StateClosed:
 		s.inFull.Delete(conn)
-		s.inFullCount.Add(-1)
+		if _, bare := conn.(*tls.Conn); bare { // A handover counts its own end, even after a Hijack.
+			s.open.Add(-1)
+		}
 	}
 }
 
@@ -57,24 +81,50 @@ func (s *Server) reclaim() {
 		return
 	}
 	s.reclaimedAt = now
-	type idler struct {
-		conn  net.Conn
-		since int64
-	}
-	var idlers []idler
-	for c := range s.conns {
-		if !c.busy.Load() {
-			idlers = append(idlers, idler{c, c.restedAt.Load()})
-		}
-	}
-	for conn, since := range s.inFull.Range {
-		idlers = append(idlers, idler{conn.(net.Conn), since.(*atomic.Int64).Load()})
-	}
-	idlers = slices.DeleteFunc(idlers, func(i idler) bool { return i.since > int64(now-leastIdle) })
+	idlers := s.idlers(now - leastIdle)
 	slices.SortFunc(idlers, func(a, b idler) int { return cmp.Compare(a.since, b.since) })
 	for _, i := range idlers[:min(len(idlers), s.maxConns/16+1)] {
 		if c, inLane := i.conn.(*conn); !inLane || c.busy.CompareAndSwap(false, true) {
 			go i.conn.Close() // TLS may wait to send its last record
 		}
 	}
+}
+
+type idler struct {
+	conn  net.Conn
+	since int64
+}
+
+// idlers returns the connections that have been idle since a time. The caller holds mu.
+func (s *Server) idlers(since time.Duration) (idlers []idler) {
+	add := func(i idler) {
+		if i.since <= int64(since) {
+			idlers = append(idlers, i)
+		}
+	}
+	for c := range s.conns {
+		if !c.busy.Load() {
+			add(idler{c, c.restedAt.Load()})
+		}
+	}
+	for conn, since := range s.inFull.Range {
+		add(idler{conn.(net.Conn), since.(*atomic.Int64).Load()})
+	}
+	return idlers
+}
+
+// Connections is what a Server knows of its clients' connections.
+type Connections interface {
+	// Idle counts those that have had no request for half a second.
+	Idle() int
+}
+
+// A Watcher is a Handler that is given its server's Connections, before any request.
+type Watcher interface{ WatchConnections(Connections) }
+
+// Idle implements Connections.
+func (s *Server) Idle() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.idlers(time.Since(s.epoch) - leastIdle/2))
 }

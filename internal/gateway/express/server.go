@@ -35,11 +35,11 @@ type Server struct {
 	// connContext is the server's own ConnContext, which may only add values.
 	connContext func(context.Context, net.Conn) context.Context
 
-	// Past maxConns, idle connections are closed (idle.go). Times count from epoch.
-	maxConns    int
-	epoch       time.Time
-	inFull      sync.Map // the connections that net/http has, each with since when it is idle
-	inFullCount atomic.Int64
+	// Past maxConns, idle connections are closed, and at mostConns none is accepted (idle.go). Times count from epoch.
+	maxConns, mostConns int
+	epoch               time.Time
+	inFull              sync.Map // the connections that net/http has, each with since when it is idle
+	open                atomic.Int64
 
 	mu          sync.Mutex
 	reclaimedAt time.Duration
@@ -54,8 +54,11 @@ func New(full *http.Server, lane Handler) *Server {
 	if s.connContext = full.ConnContext; s.connContext == nil {
 		s.connContext = func(ctx context.Context, _ net.Conn) context.Context { return ctx }
 	}
-	s.maxConns, s.epoch = MaxConns(), time.Now()
+	s.maxConns, s.mostConns, s.epoch = MaxConns(), descriptors()/16*15, time.Now()
 	full.Handler, full.ConnContext, full.ConnState = http.HandlerFunc(s.serveInFull), s.withHandover, s.noteState
+	if watcher, ok := lane.(Watcher); ok {
+		watcher.WatchConnections(s)
+	}
 	return s
 }
 
@@ -70,6 +73,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	}
 	go s.full.Serve(s.handed) //nolint:errcheck // it ends only when it is shut down
 	for {
+		s.awaitRoom()
 		socket, err := listener.Accept()
 		switch {
 		case err == nil:
@@ -78,10 +82,7 @@ func (s *Server) Serve(listener net.Listener) error {
 			return nil
 		default:
 			s.full.ErrorLog.Print("accepting a client: ", err)
-			s.mu.Lock()
-			s.reclaim()
-			s.mu.Unlock()
-			time.Sleep(acceptPause)
+			s.makeRoom()
 		}
 	}
 }
@@ -93,7 +94,7 @@ func (s *Server) start(socket net.Conn) {
 		socket.Close()
 		return
 	}
-	if len(s.conns)+int(s.inFullCount.Load()) >= s.maxConns {
+	if int(s.open.Add(1)) > s.maxConns {
 		s.reclaim()
 	}
 	c := newConn(s, socket)
