@@ -28,7 +28,7 @@ func TestUnacknowledgedResponsesRefuseRequestsAndThrottleConnections(t *testing.
 			synctest.Test(t, func(t *testing.T) {
 				r := newRig(t, napping)
 				var throttled atomic.Bool
-				r.config.Throttle = throttled.Store
+				r.config.Throttle = storeThrottling(&throttled)
 				r.setIdle(c.idle)
 				sent := map[*net.TCPConn]time.Time{}
 				r.stateOf = func(socket *net.TCPConn) (socketState, bool) {
@@ -100,8 +100,8 @@ func TestDelayedAcknowledgementsMakeNoBurstAnOverload(t *testing.T) {
 func acknowledgeABurst(t *testing.T, acknowledgedAfter time.Duration, idle uint64) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t, func(http.ResponseWriter, *http.Request) { time.Sleep(100 * time.Millisecond) })
-		r.config.Throttle = func(throttled bool) {
-			if throttled {
+		r.config.Throttle = func(ignored float64) {
+			if ignored > 0 {
 				t.Error("new connections were kept out")
 			}
 		}

@@ -55,8 +55,8 @@ type Config struct {
 	MaxRequests int
 	// Changed is called when Drained may have changed. It must not block.
 	Changed func()
-	// Throttle is told whether most new connections should be kept out. It must not call the gateway.
-	Throttle func(bool)
+	// Throttle is told what share of new connections should be kept out. It must not call the gateway.
+	Throttle func(ignored float64)
 	Logger   *slog.Logger
 	// Notices is the node's, or nil.
 	Notices *notices.Board
@@ -80,6 +80,8 @@ type Gateway struct {
 	stateOf   func(*net.TCPConn) (_ socketState, open bool)
 	readCores func() cores.Ticks
 	ledger    *ledger.Ledger
+	// connections is nil unless the gateway is behind a lane.
+	connections express.Connections
 	// routeConns limits one route's running and waiting requests together, since each may hold a descriptor.
 	routeConns int
 
@@ -130,7 +132,7 @@ func New(config Config) *Gateway {
 		config.Changed = func() {}
 	}
 	if config.Throttle == nil {
-		config.Throttle = func(bool) {}
+		config.Throttle = func(float64) {}
 	}
 	before := func(t clock.Time) bool { return config.Now() < t }
 	if config.Now == nil {

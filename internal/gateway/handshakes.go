@@ -4,11 +4,14 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/gateway/express"
 )
 
 const (
 	// reviewEvery is how often the gate is reviewed while it is watchful.
 	reviewEvery = 5 * time.Millisecond
+	// reviewsPerCount spaces the counts of idle connections, each of which looks at them all.
+	reviewsPerCount = 20
 	// The cores are saturated if they have been idle for under mostIdle of about the last meanOf readings, each of at least coresSpan.
 	mostIdle, meanOf, coresSpan = 0.2, 8, 30 * time.Millisecond
 )
@@ -41,8 +44,12 @@ func (g *Gateway) Tight() bool {
 func (g *Gateway) reviewGate() {
 	ticks, readAt := g.readCores(), time.Now()
 	idle, readings := 1.0, 0.0
-	for g.obeyGate(idle < mostIdle) {
+	g.countIdleConnections()
+	for reviews := 1; g.obeyGate(idle < mostIdle); reviews++ {
 		time.Sleep(reviewEvery)
+		if reviews%reviewsPerCount == 0 {
+			g.countIdleConnections()
+		}
 		if time.Since(readAt) < coresSpan {
 			continue
 		}
@@ -52,6 +59,22 @@ func (g *Gateway) reviewGate() {
 			ticks, readAt = next, time.Now()
 		}
 	}
+}
+
+// WatchConnections implements express.Watcher.
+func (g *Gateway) WatchConnections(c express.Connections) { g.connections = c }
+
+func (g *Gateway) countIdleConnections() {
+	g.mu.Lock()
+	wanted := g.connections != nil && g.gate.Flooded(g.config.Now())
+	g.mu.Unlock()
+	idle := 0
+	if wanted {
+		idle = g.connections.Idle()
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.gate.NoteIdleConnections(idle)
 }
 
 func (g *Gateway) obeyGate(saturated bool) (watchful bool) {
@@ -64,6 +87,8 @@ func (g *Gateway) obeyGate(saturated bool) (watchful bool) {
 	}
 	g.paused, g.reviewing = verdict.Pause, g.gate.Watchful(now)
 	// A proxy would take a gateway that turns its connections away for dead, and add its load to the others'.
-	g.config.Throttle(verdict.Throttle && len(g.config.Proxies) == 0)
+	if len(g.config.Proxies) == 0 {
+		g.config.Throttle(verdict.Ignored)
+	}
 	return g.reviewing
 }

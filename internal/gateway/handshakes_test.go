@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"sync"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/placewell/placewell/internal/base/cores"
 	"github.com/placewell/placewell/internal/cluster/lease"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 // setIdle makes the cores idle for that many ticks in 10.
@@ -22,6 +20,10 @@ func (r *rig) setIdle(idle uint64) {
 		n := readings.Add(1)
 		return cores.Ticks{Idle: n * idle, All: n * 10}
 	}
+}
+
+func storeThrottling(throttled *atomic.Bool) func(float64) {
+	return func(ignored float64) { throttled.Store(ignored > 0) }
 }
 
 // shakeHands opens a connection every millisecond for span.
@@ -49,7 +51,7 @@ func TestLateHandshakesRefuseRequestsAndThrottleConnections(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				r := newRig(t, echo)
 				var throttled atomic.Bool
-				r.config.Throttle, r.config.Proxies = throttled.Store, c.proxies
+				r.config.Throttle, r.config.Proxies = storeThrottling(&throttled), c.proxies
 				r.setIdle(c.idle)
 				r.shakeHands(time.Second, 0)
 				r.shakeHands(60*time.Millisecond, c.late)
@@ -115,8 +117,8 @@ func TestABurstIsNoOverload(t *testing.T) {
 func serveABurst(t *testing.T, span, late time.Duration, idle uint64) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t, func(http.ResponseWriter, *http.Request) { time.Sleep(100 * time.Millisecond) })
-		r.config.Throttle = func(throttled bool) {
-			if throttled {
+		r.config.Throttle = func(ignored float64) {
+			if ignored > 0 {
 				t.Error("new connections were kept out")
 			}
 		}
@@ -139,25 +141,24 @@ func serveABurst(t *testing.T, span, late time.Duration, idle uint64) {
 	})
 }
 
-// The gate has had no time to learn their network's jitter, and so takes it for a queue.
+// The gate has had no time to learn how late their network usually makes them.
 func TestManyClientsThatConnectAtOnceAreNotRefused(t *testing.T) {
-	if refused := refusedOfNewClients(t, time.Millisecond); refused > 0 {
-		t.Errorf("over an even network, %d were refused", refused)
+	for _, jitter := range []time.Duration{1, 20, 50, 100, 300} {
+		for seed := range uint64(5) {
+			if refused := refusedOfNewClients(t, jitter*time.Millisecond, seed); refused > 0 {
+				t.Errorf("with %d ms of jitter and seed %d, %d were refused at the load that had just been served", jitter, seed, refused)
+			}
+		}
 	}
-	var wrong error
-	if refused := refusedOfNewClients(t, 100*time.Millisecond); refused > 0 {
-		wrong = fmt.Errorf("%d were refused, at the load that had just been served", refused)
-	}
-	knownbug.Expect(t, "jittery-clients-are-refused", wrong)
 }
 
 // refusedOfNewClients sends a busy gateway a level load for 3 s. In the last second, each request is from a new client.
-func refusedOfNewClients(t *testing.T, jitter time.Duration) int32 {
+func refusedOfNewClients(t *testing.T, jitter time.Duration, seed uint64) int32 {
 	var refused atomic.Int32
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t, func(http.ResponseWriter, *http.Request) { time.Sleep(50 * time.Millisecond) })
 		r.setIdle(0)
-		random := rand.New(rand.NewPCG(1, 2))
+		random := rand.New(rand.NewPCG(seed, 2))
 		var clients sync.WaitGroup
 		for began := time.Now(); time.Since(began) < 3*time.Second; time.Sleep(4 * time.Millisecond) {
 			if time.Since(began) >= 2*time.Second {

@@ -37,8 +37,8 @@ func TestALeavingPortIgnoresNewConnections(t *testing.T) {
 	port := must.Have(ListenForClients(t.Context(), "127.0.0.1:0"))(t)
 	defer port.Close()
 	port.leave()
-	port.throttle(true)
-	port.throttle(false)
+	port.throttle(0.9)
+	port.throttle(0)
 	if !ignores(t, port) {
 		t.Error("a new connection was answered")
 	}
@@ -47,7 +47,7 @@ func TestALeavingPortIgnoresNewConnections(t *testing.T) {
 func TestABusyPortIgnoresMostNewConnectionsUntilItCatchesUp(t *testing.T) {
 	port := must.Have(ListenForClients(t.Context(), "127.0.0.1:0"))(t)
 	defer port.Close()
-	port.throttle(true)
+	port.throttle(0.9)
 	var made atomic.Int32
 	var dials sync.WaitGroup
 	for range 300 {
@@ -62,7 +62,7 @@ func TestABusyPortIgnoresMostNewConnectionsUntilItCatchesUp(t *testing.T) {
 	if n := made.Load(); n == 0 || n > 100 {
 		t.Errorf("%d connections of 300 were answered", n)
 	}
-	port.throttle(false)
+	port.throttle(0)
 	for range 20 {
 		if !answersAtOnce(t, port) {
 			t.Fatal("it ignores connections after the machine has caught up")

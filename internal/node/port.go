@@ -11,13 +11,8 @@ import (
 	"time"
 )
 
-const (
-	// A throttled port answers throttledShare of the handshakes. Those enlarge the clients'
-	// pools at a price that the machine can pay, and they show when it has caught up.
-	throttledShare = 0.1
-	// A client's round trip is forgotten after roundTripLife, since its path may have changed.
-	roundTripLife = time.Minute
-)
+// A client's round trip is forgotten after roundTripLife, since its path may have changed.
+const roundTripLife = time.Minute
 
 // Port is a node's public listener. It times the handshakes of new connections,
 // and can turn them away in the kernel, where that costs least.
@@ -26,8 +21,9 @@ type Port struct {
 	// noteHandshake is told how much longer each handshake took than its client's quickest. It is set before the first Accept.
 	noteHandshake func(late time.Duration)
 
-	mu                 sync.Mutex
-	throttled, leaving bool
+	mu      sync.Mutex
+	ignored float64
+	leaving bool
 	// quickest holds recent clients by the hash of their address. One that loses its place starts afresh, and so is not late.
 	quickest [256]roundTrip
 	seed     maphash.Seed
@@ -78,18 +74,13 @@ func (p *Port) lateness(handshake roundTrip) time.Duration {
 	return handshake.took - quickest.took
 }
 
-// throttle says whether to ignore most new connections.
-func (p *Port) throttle(throttled bool) {
+// throttle sets the share of new connections that are ignored.
+func (p *Port) throttle(ignored float64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if throttled == p.throttled || p.leaving {
-		return
-	}
-	p.throttled = throttled
-	if throttled {
-		p.answer(throttledShare)
-	} else {
-		p.answer(1)
+	if ignored != p.ignored && !p.leaving {
+		p.ignored = ignored
+		p.answer(1 - ignored)
 	}
 }
 

@@ -9,8 +9,14 @@ The gateway refused everything while handshakes were late, even on idle cores, a
 **Fix.** Outside an overload the gate slowly learns how late handshakes usually are, and allows twice that. It refuses everything only while its cores are saturated.
 The same load then drew no refusal.
 
-**What remains.** Learning takes about a second for each 50 ms of jitter. When 128 such callers began at once and saturated a machine, about 200 requests were refused in the first two seconds.
-In one run of two, attempts began to time out after 20 s, with no refusal. The single client may have run out of ports, but we did not confirm that.
+**A second fix.** That learning takes about a second for each 50 ms of jitter, so 128 such callers who began at once still had about 200 requests refused.
+The machine's own queue keeps packets in order, and a jittery network does not. So a handshake that the one before it has overtaken now raises the allowance at once, by up to 15 ms, and ends the run of late ones.
+The first form took any sudden rise for that, and so missed storms in four tests. The lateness must have fallen just before.
 
-**Tests.** `TestClientsOnAJitteryNetworkAreNoStorm` and `TestAGatewayWithIdleCoresServesHoweverLateHandshakesAre`.
-`TestManyClientsThatConnectAtOnceAreNotRefused` shows what remains, as an expected failure: 62 of 250 new clients are refused.
+**Cost.** In three traced storms, the allowance was at most 4 ms when the gateway began to refuse.
+
+**What remains.** A dozen handshakes can look like a queue by chance. In the test's model, with 200 seeds for each of 20, 50, 100 and 300 ms of jitter, 6 starts of 800 had refusals.
+The second fix was not run over a real jittery network. In one earlier run of two, attempts began to time out after 20 s, with no refusal. The single client may have run out of ports, but we did not confirm that.
+
+**Tests.** `TestClientsOnAJitteryNetworkAreNoStorm`, `TestAGatewayWithIdleCoresServesHoweverLateHandshakesAre` and `TestManyClientsThatConnectAtOnceAreNotRefused`.
+The last was an expected failure, and now has more seeds and jitters. It passed 20 runs beside a CPU load.

@@ -29,6 +29,9 @@ They had not ended after 67 s at two fifths and 90%.
 **What has been fixed.** [The gateway now bounds such clients' connections](../overload-connections.md), and slows them even when it has no lease. The burst in the third row
 now ends in 23 s, and no lease is lost. What remains is the case in which the attempts and their connections need nearly all of the CPU, as stock clients' do at three times the best rate. The shipped HAProxy file cures that.
 [A later entry](../overload-handshakes.md) counts the packets, and gives the rate from which it happens.
-[Another](../overload-echoes.md) shows why refusals return after the burst.
+[Another](../overload-echoes.md) shows why refusals return after the burst, and [the gateway's part in that is fixed](refusals-outlast-a-flood.md).
+
+In the test's model, nothing of the gateway's is left to blame. By the burst's end, the attempts have put the processor 3.5 s in debt, and it does no work for 25 s more.
+Each request is held for as long as its client allows, and so comes up to four times. That costs 1.6 requests' work, where serving it costs 1.4. Only clients that retry less, or a proxy, can end it.
 
 **Test.** `TestAFleetWithNoCPUToSpareRecoversFromRetries` is expected to fail. It shows the lasting refusals. No test shows the lost leases, which need real packets.

@@ -50,7 +50,8 @@ func (g *Gate) NoteBacklog(now clock.Time, b Backlog) {
 		return
 	}
 	r.lateUntil, r.standing = now.Add(longBacklog), min(r.standing+elapsed, longBacklog)
-	if now >= g.patientUntil && (surge || max(r.standing, b.Late) >= longBacklog) {
+	g.noteLateness(now, b.Late)
+	if now >= g.patientUntil && !g.onlyEchoes(now) && (surge || max(r.standing, b.Late) >= longBacklog) {
 		g.hurry(now)
 	}
 	g.tight = g.tight || g.Hurried(now)

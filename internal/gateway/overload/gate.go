@@ -18,6 +18,8 @@ const (
 	// Each second of late handshakes outside an overload adds jitterRise to the jitter, and each second takes jitterFall back.
 	// So it settles where one handshake in four exceeds it. Twice that is allowed them. A storm's lateness grows far faster.
 	jitterRise, jitterFall = 40 * time.Millisecond, 10 * time.Millisecond
+	// One that was overtaken adds up to jitterStep, so that a single stray packet hides no storm.
+	jitterStep = 15 * time.Millisecond
 	// It has caught up at the first prompt one, or when none has come for leastQuiet. That grows to mostQuiet in an overload, or after a longRun.
 	leastQuiet, mostQuiet, longRun = 20 * time.Millisecond, 500 * time.Millisecond, 24
 	// A backlog that has lasted standingBacklog, though no request was started, is not the wake of a burst or a stall.
@@ -59,10 +61,13 @@ type Gate struct {
 	served, refused          meter
 
 	responses responses
+	flood     flood
 
 	// jitter is the lateness that the clients' own networks explain, as of handshakeAt.
 	jitter      time.Duration
 	handshakeAt clock.Time
+	// lastLate is how late that handshake was, and lastFall how much less than the one before.
+	lastLate, lastFall time.Duration
 
 	lateInARow               int
 	behindUntil, echoesUntil clock.Time
@@ -87,6 +92,7 @@ func (g *Gate) NoteHandshake(now clock.Time, late time.Duration) {
 	g.hear(now)
 	if late == Hopeless {
 		g.lateInARow, g.behindUntil = lateRun, now.Add(2*standingBacklog)
+		g.flood.stormUntil = now.Add(stormLate)
 		return
 	}
 	if now < g.wakeUntil && late < g.excused {
@@ -96,6 +102,10 @@ func (g *Gate) NoteHandshake(now clock.Time, late time.Duration) {
 	if late <= lateHandshake+2*g.jitter {
 		g.lateInARow = 0
 		return
+	}
+	g.noteLateness(now, late-2*g.jitter)
+	if g.tight || g.Flooded(now) {
+		g.flood.owe(now, late-2*g.jitter)
 	}
 	if now >= g.behindUntil {
 		g.lateInARow = 0
@@ -111,15 +121,22 @@ func (g *Gate) NoteHandshake(now clock.Time, late time.Duration) {
 	g.behindUntil = now.Add(min(max(quiet, leastQuiet), mostQuiet))
 }
 
+// learnJitter has two sources. The slow one is how late handshakes usually are. The quick one is a handshake
+// that the one before it has overtaken, which cannot happen in the machine's own queue.
 func (g *Gate) learnJitter(now clock.Time, late time.Duration) {
 	gap := now.Sub(g.handshakeAt)
-	g.handshakeAt = now
+	// Connections that are accepted together seem to overtake each other in a growing queue, so the lateness must have fallen too.
+	overtaken, fell := late-g.lastLate-gap, g.lastFall > lateHandshake
+	g.handshakeAt, g.lastLate, g.lastFall = now, late, g.lastLate-late
 	if g.tight {
 		return
 	}
 	g.jitter = max(g.jitter-gap/(time.Second/jitterFall), 0)
 	if late > lateHandshake+g.jitter {
 		g.jitter += min(gap, leastQuiet) / (time.Second / jitterRise)
+	}
+	if fell && overtaken > lateHandshake+g.jitter {
+		g.jitter, g.lateInARow = min(overtaken, g.jitter+jitterStep), 0
 	}
 }
 
@@ -137,25 +154,29 @@ func (g *Gate) handshakesLate(now clock.Time) bool {
 	return g.lateInARow >= lateRun && now < g.behindUntil
 }
 
-func (g *Gate) behind(now clock.Time) bool { return g.handshakesLate(now) || g.responses.late(now) }
+func (g *Gate) behind(now clock.Time) bool {
+	return (g.handshakesLate(now) || g.responses.late(now)) && !g.onlyEchoes(now)
+}
 
 // Watchful reports whether the gate needs a Review every few milliseconds.
 func (g *Gate) Watchful(now clock.Time) bool {
-	return g.behind(now) || g.standing > 0 || g.tight || now < g.patientUntil
+	return g.handshakesLate(now) || g.responses.late(now) || g.standing > 0 || g.tight || now < max(g.patientUntil, g.flood.paidAt)
 }
 
 // Verdict is what a gateway should do until the next Review.
 type Verdict struct {
 	// Pause says to hold new requests, so that the CPU goes to the packets.
 	Pause bool
-	// Throttle says to ignore most new connections. Their clients then use those that they have.
+	// Throttle says to ignore some new connections, and Ignored is their share. Their clients then use those that they have.
 	Throttle bool
+	Ignored  float64
 }
 
 // Review is told whether the machine's cores are busy enough to be the cause of late handshakes.
 func (g *Gate) Review(now clock.Time, saturated bool) Verdict {
 	behind, patient := g.behind(now), now < g.patientUntil
-	stands := g.stands(now, g.handshakesLate(now))
+	dialling := behind && g.handshakesLate(now)
+	stands := g.stands(now, dialling)
 	saturated = saturated || g.responses.late(now) // A Backlog has its own reading of the cores.
 	switch {
 	case patient && (behind || g.waiting > 0):
@@ -170,7 +191,14 @@ func (g *Gate) Review(now clock.Time, saturated bool) Verdict {
 	}
 	// Each waiter costs packets, so there is no use in connections for more than can soon be served.
 	crowded := patient && float64(g.waiting) > firstFlight+g.served.recent()
-	return Verdict{Pause: g.handshakesLate(now) && !stands && !overloaded, Throttle: g.tight && now < g.echoesUntil || crowded}
+	answers := 1.0
+	switch {
+	case g.tight && now < g.echoesUntil || crowded:
+		answers = min(g.flood.answers(now), tightAnswers)
+	case g.Flooded(now): // Idle cores do not show that the dials have ended, since ignoring one costs little.
+		answers = g.flood.answers(now)
+	}
+	return Verdict{Pause: dialling && !stands && !overloaded, Throttle: answers < 1, Ignored: 1 - answers}
 }
 
 // stands brings standing up to date, and reports whether the machine's backlog is more than a passing one.
@@ -197,6 +225,7 @@ func (g *Gate) Tight() bool { return g.tight }
 func (g *Gate) hurry(now clock.Time) {
 	if !g.Hurried(now) {
 		g.stayed = 0
+		g.flood.resume(now)
 	}
 	g.hurriedUntil = now.Add(hurryTime)
 }

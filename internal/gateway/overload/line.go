@@ -45,11 +45,16 @@ type line struct {
 	repliedAt  clock.Time // when a request last ended without a longWait
 	lastBatch  clock.Time // when waiters were admitted
 	restsUntil clock.Time
+	forgotAt   clock.Time // the end of the last flood that it knows of
 }
 
 func (l *line) enter(now clock.Time, t *Ticket, gate *Gate) bool {
 	l.gate = gate
 	gate.hear(now)
+	if gate.Flooded(now) {
+		gate.countDemand(now)
+		l.forgetFlood()
+	}
 	l.window.demand.add(now)
 	if l.window.until == 0 && gate.aheadOfRamp() {
 		l.window.since, l.window.until, l.window.wanted = now, now.Add(limitHoldTime), max(l.inFlight(now), noiseCount)
@@ -66,6 +71,13 @@ func (l *line) enter(now clock.Time, t *Ticket, gate *Gate) bool {
 		t.rate = l.window.demand.rate
 	}
 	return true
+}
+
+// forgetFlood lifts a limit from before the load fell. That of a slow route would take seconds to regrow.
+func (l *line) forgetFlood() {
+	if fellAt := l.gate.flood.fellAt; l.forgotAt < fellAt {
+		l.forgotAt, l.shedding, l.window.until = fellAt, false, fellAt
+	}
 }
 
 func (l *line) join(now clock.Time, t *Ticket, w waiter) time.Duration {
@@ -229,6 +241,7 @@ func (l *line) admit(now clock.Time, t *Ticket) {
 	t.ahead = min(l.inFlight(now)+1, l.limit(now))
 	l.flight.start(now, t)
 	l.gate.inFlight++
+	l.gate.flood.admitted++
 }
 
 // advance admits the waiters whose turn has come, or in a hurry refuses them all.
