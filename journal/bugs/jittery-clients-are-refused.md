@@ -19,4 +19,4 @@ The first form took any sudden rise for that, and so missed storms in four tests
 The second fix was not run over a real jittery network. In one earlier run of two, attempts began to time out after 20 s, with no refusal. The single client may have run out of ports, but we did not confirm that.
 
 **Tests.** `TestClientsOnAJitteryNetworkAreNoStorm`, `TestAGatewayWithIdleCoresServesHoweverLateHandshakesAre` and `TestManyClientsThatConnectAtOnceAreNotRefused`.
-The last was an expected failure, and now has more seeds and jitters. It passed 20 runs beside a CPU load.
+The last was an expected failure, and now has more jitters. It passed 20 runs beside a CPU load.
