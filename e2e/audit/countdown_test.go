@@ -27,16 +27,25 @@ func (r *rig) probe(ctx context.Context, machines []*local.Member) {
 	}
 }
 
-// awaitLoggedCut returns as soon as a leader has committed another cut, which it does 300 ms ahead.
-func (r *rig) awaitLoggedCut(leader *local.Member, from int64) {
-	log := must.Have(os.Open(leader.Log))(r.t)
-	defer log.Close()
-	must.Have(log.Seek(from, io.SeekStart))(r.t)
-	var text []byte
-	for began := time.Now(); !bytes.Contains(text, []byte("phase=draining")); time.Sleep(time.Millisecond) {
-		if text = append(text, must.Have(io.ReadAll(log))(r.t)...); time.Since(began) > commandPatience {
-			r.t.Fatalf("%s has logged no cut", leader.Name)
+// watchForCut returns a function that waits until a manager has committed another cut, which it does 300 ms ahead, and
+// returns its place. That need not be the one that leads now, since a starved host may hold an election during a deploy.
+func (r *rig) watchForCut(managers []*local.Member) (await func() int) {
+	logs, texts := make([]*os.File, len(managers)), make([][]byte, len(managers))
+	for i, m := range managers {
+		logs[i] = must.Have(os.Open(m.Log))(r.t)
+		r.t.Cleanup(func() { logs[i].Close() })
+		must.Have(logs[i].Seek(0, io.SeekEnd))(r.t)
+	}
+	return func() int {
+		for began := time.Now(); time.Since(began) < commandPatience; time.Sleep(time.Millisecond) {
+			for i, log := range logs {
+				if texts[i] = append(texts[i], must.Have(io.ReadAll(log))(r.t)...); bytes.Contains(texts[i], []byte("phase=draining")) {
+					return i
+				}
+			}
 		}
+		r.t.Fatal("no manager has logged a cut")
+		return 0
 	}
 }
 
@@ -63,14 +72,16 @@ func answerLate(cut time.Time, silence time.Duration, followers, late []*local.M
 // A status would come too late to give the cut's instant, so it assumes some notice, and returns the true one.
 func (r *rig) cutWithLateAnswers(assumed, silence time.Duration, build string, command ...string) (notice time.Duration) {
 	managers := r.byRole(r.Managers)
-	from := must.Have(os.Stat(managers[0].Log))(r.t).Size()
+	awaitCut := r.watchForCut(managers)
 	defer background(func(context.Context) {
 		if err := r.release(build, command...); err != nil {
 			r.t.Errorf("a release failed: %v", err)
 		}
 	})()
-	r.awaitLoggedCut(managers[0], from)
-	logged := time.Now()
+	leader, logged := awaitCut(), time.Now()
+	if managers[0], managers[leader] = managers[leader], managers[0]; leader != 0 {
+		r.logf("the lead has passed to %s", managers[0].Name)
+	}
 	stop := background(func(ctx context.Context) { r.probe(ctx, r.Machines[:10]) })
 	answerLate(logged.Add(assumed), silence, managers[1:], r.Machines[:7])
 	time.Sleep(200 * time.Millisecond)
