@@ -222,7 +222,7 @@ shard has lost. So the last build is deployed again, under a number above any be
 and service returns with that cut.`,
 		Args: cobra.MinimumNArgs(1),
 	}
-	return losing(cmd, "writes that only the dead replicas held would be lost, and those must never return", func(ctx context.Context, o operator) error {
+	return losing(cmd, "writes that only the dead replicas held would be lost, even a revocation or a deploy that rotated a key, and those replicas must never return", func(ctx context.Context, o operator) error {
 		if err := patiently(ctx, func(ctx context.Context) error { return o.Recover(ctx, o.args) }); err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package manager
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"github.com/placewell/placewell/internal/manager/admin"
@@ -40,10 +41,14 @@ func operatorOf(ctx context.Context) rpc.Peer {
 }
 
 func (r *leaderState) beginCommand(ctx context.Context, line string) (uint64, error) {
-	author := operatorOf(ctx)
+	author, words := operatorOf(ctx), line
+	if r.upgraded() && len(line) <= admin.MaxCommandLine { // An argument may be a secret in the wrong place.
+		words = quotes.Mark(line, " ")
+		words = strings.ToValidUTF8(words[:min(len(words), admin.MaxCommandLine)], "")
+	}
 	r.deciding.Lock()
 	defer r.deciding.Unlock()
-	number, writes, err := auditlog.Begin(r.group.State(), admin.AuditEntry{Time: time.Now(), Role: author.Role, Name: author.Name, Run: author.Run, Command: line})
+	number, writes, err := auditlog.Begin(r.group.State(), admin.AuditEntry{Time: time.Now(), Role: author.Role, Name: author.Name, Run: author.Run, Command: words})
 	if err != nil {
 		return 0, err
 	}

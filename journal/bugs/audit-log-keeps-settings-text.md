@@ -6,3 +6,6 @@ Found by a model testing credentials and roles. `deploy --config "$(cat prod.tom
 message such as `pool=4`.
 
 Test: `TestSecretsReachNoViewerBackupOrAuditEntry`.
+
+No pattern finds a bare password, so a command's arguments are now also encrypted on the managers' disks and in their backups. A restore under new credentials
+cannot read them. The leader's own output still has them, since it is the copy that outlasts a restore. The test was seen to fail without that.
