@@ -12,3 +12,7 @@
   leaves the same managers and the same empty shard as no write. The checks backup-to-link-leaves-old-target, repeated-restore-runs-job-twice,
   interrupted-restore-cannot-repeat and replaced-replica-blocks-restore restore a file over wiped disks without the flag. They are outdated by that
   one argument, and were run with it.
+- **A second look:** The refusal protects no write that still exists, since the shards are empty by then. It asks consent for keys that would run again. Those checks
+  confirm no client's write after their backup, but nothing that survives can show that. Running nodes could vouch only for processes that still live, and in
+  repeated-restore-runs-job-twice the nodes die with the store. Add one keyed payment in the last 100 ms before that, and every survivor holds the same bytes. The backup
+  checker does confirm writes after its file. So the rule stays.
