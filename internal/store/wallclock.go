@@ -28,6 +28,10 @@ const (
 	clocksAgree = 5 * time.Millisecond
 	// clockStep is the least change of the host's clock that is taken for its being set.
 	clockStep = 50 * time.Millisecond
+	// A shard that is backed up dates no commit by answers that are older than clocksStaleAfter.
+	// So within stepSpreads of a clock's being set, every shard that can reach it goes by it.
+	clocksStaleAfter = 2*askClocksOften + askClocksOften/2
+	stepSpreads      = clocksStaleAfter + 2*otherClocksWithin
 )
 
 // A wallClock is the time that instants follow. An instant never falls, so one host whose clock is far ahead
@@ -39,6 +43,8 @@ type wallClock struct {
 	// offset is from the monotonic clock, in microseconds. It is 0 until a majority has answered.
 	// dating is that by which a shard that is backed up dates its commits.
 	offset, dating atomic.Int64
+	// stepped is when dating last leapt forward in a store of several shards, or 0.
+	stepped atomic.Int64
 
 	// These belong to the batches of writes: when they last had the servers asked, and the offset of the host's clock then.
 	asked, askedOffset int64
@@ -69,7 +75,17 @@ func (s *server) date(ctx context.Context, batch *shard.Batch) {
 	}
 	s.wallClock.keep(ctx, s.peers.WallClock, batch.Settings(), func() bool { return shipping || batch.HasChain() })
 	batch.SetWallClock(s.wallClock.read())
-	batch.After(instantAt(s.wallClock.dating.Load()))
+	batch.After(s.wallClock.settled(ctx))
+}
+
+// settled returns the least instant of a commit. After a clock was set forward, it waits until the other shards have seen that too.
+func (w *wallClock) settled(ctx context.Context) kv.Instant {
+	dating := w.dating.Load()
+	if stepped := w.stepped.Swap(0); stepped != 0 {
+		sleep.For(ctx, stepSpreads-time.Duration(monotonicMicros()-stepped)*time.Microsecond)
+		return w.settled(ctx)
+	}
+	return instantAt(dating)
 }
 
 // read returns the time, or 0 if it is not known yet.
@@ -90,6 +106,7 @@ func (w *wallClock) keep(ctx context.Context, read clockReader, settings kv.Sett
 	now, offset := monotonicMicros(), hostOffset()
 	since := time.Duration(now-w.asked) * time.Microsecond
 	stale := w.asked == 0 || since > 2*askClocksEvery || (time.Duration(offset-w.askedOffset)*time.Microsecond).Abs() > clockStep
+	stale = stale || w.askedAll && since > clocksStaleAfter
 	often := w.askedAll || w.offset.Load() == 0
 	if !stale && since < askClocksEvery && (!often || since < askClocksOften) {
 		return
@@ -126,6 +143,9 @@ func (w *wallClock) note(shard int, offset int64) {
 	defer w.mu.Unlock()
 	if w.offsets == nil {
 		w.offsets = map[int]int64{}
+	}
+	if w.offsets[shard] != 0 && len(w.offsets) > 1 && offset-w.dating.Load() > clockStep.Microseconds() {
+		w.stepped.Store(monotonicMicros())
 	}
 	w.offsets[shard] = offset
 	w.dating.Store(slices.Max(slices.Collect(maps.Values(w.offsets))))

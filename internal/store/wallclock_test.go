@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
@@ -83,4 +86,41 @@ func TestShardsThatAreCutApartOrderTheirCommits(t *testing.T) {
 		wrong = fmt.Errorf("a commit is dated %v, before an earlier one of %v", later, earlier)
 	}
 	knownbug.Expect(t, "restore-reorders-requests", wrong)
+}
+
+func TestCommitsKeepTheirOrderWhenAShardsClocksAreSetForward(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, setOneShardsClocksForward)
+}
+
+func setOneShardsClocksForward(t *testing.T) {
+	var ahead atomic.Int64
+	read := func(_ context.Context, server string) (kv.Instant, error) {
+		return kv.InstantOf(time.Now().Add(time.Duration(ahead.Load() * int64(strings.Count(server, "set"))))), nil
+	}
+	shards := &kv.Map{Shards: [][]string{{"set1", "set2", "set3"}, {"a", "b", "c"}}}
+	var leaders [2]wallClock
+	commit := func(shard int) kv.Instant {
+		w := &leaders[shard]
+		w.keep(t.Context(), read, kv.Settings{Map: shards, Index: shard, Format: kv.RowFormat}, func() bool { return true })
+		return w.settled(t.Context())
+	}
+	for shard := range leaders {
+		must.Eventually(t, "the leader has read both shards' clocks", func() bool {
+			commit(shard)
+			leaders[shard].mu.Lock()
+			defer leaders[shard].mu.Unlock()
+			return len(leaders[shard].offsets) == 2
+		})
+	}
+	ahead.Store(int64(time.Hour))
+	var earlier kv.Instant
+	must.Eventually(t, "the first shard goes by its clocks", func() bool {
+		leaders[0].asked = 0 // as when it sees that its host's clock was set
+		earlier = commit(0)
+		return time.Until(earlier.Time()) > time.Minute
+	})
+	if later := commit(1); later.Time().Before(earlier.Time().Add(-time.Minute)) {
+		t.Errorf("a commit is dated %v, before an earlier one of %v", later, earlier)
+	}
 }

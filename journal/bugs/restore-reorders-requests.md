@@ -10,8 +10,12 @@
 
 **Cost.** One call a second from each leader to each store server.
 
-**Still open.** The order can be wrong while a leader has not heard of the fastest clock: for a second after that clock is set forward, or if the leader has been cut off from it since it began.
+**Second fix.** The order was still wrong for a second after a clock was set forward. Now a leader that sees the time leap commits nothing for 3 s, and none goes by answers
+that are over 2.5 s old. That pause is its cost. `TestCommitsKeepTheirOrderWhenAShardsClocksAreSetForward` failed without it.
+
+**Still open.** The order can be wrong while a leader cannot reach the fastest clock, if it has not heard that since it began, or since that was set.
 Take two histories in which shard A is an hour ahead and B cannot reach it. In one, a client writes to A and then to B, through different nodes. In the other, it writes to B and then to A.
 Both shards see the same messages at the same readings of their clocks, so they ship the same backup. To order them, a commit would have to wait for another shard, and one shard's loss would stop all.
+The managers or the target could pass the time on, but a shard may be cut off from those too, and must still serve. That would narrow the case, and was not built.
 
 **Test.** `TestShardsDateCommitsByTheClockThatIsFurthestAhead`. `TestShardsThatAreCutApartOrderTheirCommits` is an expected failure.
