@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"strings"
 
@@ -55,8 +56,22 @@ func (w *response) isRead() bool {
 
 // mayHideUnknown reports whether an answer that looks like a success would rest on an ErrUnknown. Only the handler can say that it does not.
 func (w *response) mayHideUnknown() bool {
-	r := w.scope.request
-	return r.unknown.Load() && !r.succeeded.Load() && !w.isRead() && w.status < http.StatusBadRequest
+	return w.scope.request.needsSucceed() && !w.isRead() && w.status < http.StatusBadRequest
+}
+
+func (r *request) needsSucceed() bool { return r.unknown.Load() && !r.succeeded.Load() }
+
+// A guardedConn is a hijacked connection. Whatever the handler writes to it may be a success.
+type guardedConn struct {
+	net.Conn
+	request *request
+}
+
+func (c guardedConn) Write(p []byte) (int, error) {
+	if c.request.noteAbandoned(); c.request.needsSucceed() {
+		return 0, errMayHideUnknown
+	}
+	return c.Conn.Write(p)
 }
 
 // overruled reports whether the answer is sure to give way to unknown. The client must then see no more of it, since

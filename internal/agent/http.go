@@ -254,7 +254,12 @@ func (w *response) FlushError() error {
 func (w *response) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	w.hijacked = true
 	w.openEnded()
-	return w.Exchange.Hijack()
+	conn, buffered, err := w.Exchange.Hijack()
+	if err == nil && !w.isRead() {
+		conn = guardedConn{conn, w.scope.request}
+		buffered.Writer.Reset(conn)
+	}
+	return conn, buffered, err
 }
 
 func (w *response) openEnded() {

@@ -88,6 +88,9 @@ func (x *Exchange) splice(t *tunnel, head []byte) {
 		if response.TransferEncoding != nil {
 			response.Header["Transfer-Encoding"] = response.TransferEncoding
 		}
+		if response.Close && response.StatusCode != http.StatusSwitchingProtocols { // ReadResponse has taken the header out.
+			response.Header.Set("Connection", "close")
+		}
 		head = appendHead(nil, response.StatusCode, response.Header)
 	}
 	if x.send(appendChunk(nil, chunkUpgrade, head)) != nil {
