@@ -6,6 +6,10 @@
 
 **Fix.** The abort goes on behind the answer, as the release of a key already did.
 
-**Cost.** None. A retry that arrives before the abort's next try is still told `running`.
+A retry that came before the abort's next try was still told `running`, since a shard's clock stands still while it is down. So the client is now told only once the abort is stored, or
+the transaction is 6 s old. Any gateway aborts a retried key's transaction that is over 5 s old by the wall clock.
 
-**Test.** `TestAnAbortIsStoredOnceTheStoreIsBack`.
+**Cost.** While its shard is down, an aborted request is answered up to 5 s later. A retry of a running request costs one more read. A gateway whose clock is seconds fast may abort such a request,
+and one whose clock is over a second slow may still say `running`.
+
+**Test.** `TestAnAbortIsStoredOnceTheStoreIsBack`, and `TestNoGatewaySaysRunningOnceOneHasSaidAborted`, which was seen to fail and passed 20 runs with the race detector.

@@ -156,3 +156,28 @@ func TestAnAbortIsStoredOnceTheStoreIsBack(t *testing.T) {
 		b.wantEnd(false)
 	})
 }
+
+// A stoppedShard's clock has stood still, so it finds the transaction pending until someone aborts that.
+type stoppedShard struct {
+	*booking
+	aborted bool
+}
+
+func (s *stoppedShard) Step(ctx context.Context, w kv.Write, step kv.Step) (kv.Answer, error) {
+	if s.aborted = s.aborted || step.Kind == kv.StepAbort; step.Kind == kv.StepAsk && !s.aborted {
+		return kv.Answer{Record: kv.Record{Value: []byte{byte(kv.Open)}}}, nil
+	}
+	return s.Store.Step(ctx, w, step)
+}
+
+func TestNoGatewaySaysRunningOnceOneHasSaidAborted(t *testing.T) {
+	withBooking(t, func(t *testing.T, b *booking) {
+		b.downUntil = time.Now().Add(time.Hour)
+		b.ledger.Abort(b.attempt, nil, 1, abortedAnswer)
+		other := New(&stoppedShard{booking: b}, Retention{})
+		defer other.Close()
+		if _, v, err := begin(t.Context(), other, Fingerprint{1}); err != nil || v.Standing != Answered || !bytes.Equal(v.Answer, abortedAnswer) {
+			t.Errorf("the key stands at %d with the answer %q, %v", v.Standing, v.Answer, err)
+		}
+	})
+}

@@ -83,7 +83,9 @@ func (l *Ledger) Abort(a *Attempt, decision []byte, version uint64, answer []byt
 	d, _ := parseDecision(l.store, decision) // A key that is not locked does no harm.
 	a.settle(version, answer)
 	discard := kv.Decision{Keys: d.Keys, Writes: []kv.Write{a.next()}, Discard: true}
-	l.endBehind(func(limit time.Duration) {
+	// The client is told only once the abort is stored, or a retry would find the transaction overdue. The last second is for the gateways' clocks.
+	left := min(max(timeLeft(a.txn), 0), kv.MaxTxnTime)
+	l.endBehind(left+releaseWait, func(limit time.Duration) {
 		ctx := l.newWriteContext(&l.life, limit)
 		defer ctx.finish()
 		for backoff := newBackoff(); ; {

@@ -121,6 +121,9 @@ func (l *Ledger) NewAttempt(key kv.Key, fingerprint Fingerprint, timeout time.Du
 func (l *Ledger) ClaimFor(ctx context.Context, a *Attempt) (*Attempt, Verdict, error) {
 	err := l.writeUntilDecided(ctx, a, storeRetryTimeout)
 	if err == nil {
+		err = abortIfOverdue(ctx, l.store, a.key, a.verdict.found)
+	}
+	if err == nil {
 		a.verdict, err = l.unlessWithheld(conclude(ctx, l.store, a.key, a.verdict, a.goal.fingerprint))
 	}
 	if err != nil {
@@ -164,13 +167,13 @@ func (l *Ledger) Release(a *Attempt) {
 		return
 	}
 	a.release()
-	l.endBehind(func(limit time.Duration) {
+	l.endBehind(releaseWait, func(limit time.Duration) {
 		_ = l.writeUntilDecided(&l.life, a, limit) // nobody is left to tell
 	})
 }
 
-// endBehind waits for releaseWait for a write that ends an attempt, and then lets it go on for its limit.
-func (l *Ledger) endBehind(write func(limit time.Duration)) {
+// endBehind waits for a write that ends an attempt, and then lets it go on for its limit.
+func (l *Ledger) endBehind(wait time.Duration, write func(limit time.Duration)) {
 	done := make(chan struct{})
 	l.mu.Lock()
 	if l.life.Err() != nil {
@@ -192,7 +195,7 @@ func (l *Ledger) endBehind(write func(limit time.Duration)) {
 	l.mu.Unlock()
 	select {
 	case <-done:
-	case <-time.After(releaseWait):
+	case <-time.After(wait):
 	}
 }
 
