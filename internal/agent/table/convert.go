@@ -46,7 +46,7 @@ func (d *Declaration) open(record []byte, use schema.Use, whole bool) (stored, e
 		if err != nil {
 			return stored{}, err
 		}
-		value, err := d.forms[place].decodeWith(decoder{data: data, erased: erased, replacing: whole && place == 0, converting: place > 0})
+		value, err := d.forms[place].decodeWith(decoder{data: data, erased: erased, replacing: whole && place == 0})
 		value.stripped = value.stripped || len(data) < len(f.data)
 		return stored{f, place, value}, err
 	}
@@ -163,7 +163,7 @@ func (d *Declaration) convert(data []byte, from, to int) ([]byte, error) {
 
 // step runs one conversion between neighbours. It decodes afresh, so a conversion may change its argument.
 func (d *Declaration) step(data []byte, from, to int) ([]byte, error) {
-	old, err := d.forms[from].decodeWith(decoder{data: data, converting: true})
+	old, err := d.forms[from].decodeWith(decoder{data: data})
 	if err != nil {
 		return nil, err
 	}

@@ -53,6 +53,9 @@ type Declaration struct {
 	indexes     []*Index
 	err         error
 	inUse       atomic.Bool
+	// unnamed has the indexes that nameIndexes has yet to add, under naming.
+	unnamed []*Index
+	naming  sync.Mutex
 }
 
 // Any is implemented by whatever embeds a *Declaration.
@@ -151,6 +154,7 @@ func Describe(tables []Any) ([]schema.Table, error) {
 	var problems []error
 	for _, each := range tables {
 		d := each.declaration()
+		d.nameIndexes()
 		i, found := slices.BinarySearchFunc(described, d.schema, func(a, b schema.Table) int {
 			return strings.Compare(a.Name, b.Name)
 		})

@@ -42,9 +42,7 @@ type decoder struct {
 	erased []string
 	// replacing is set if only the unknown fields are wanted, so that a declared one need not be readable.
 	replacing bool
-	// converting is set if the value goes to a conversion, which copies each Rest into another type.
-	converting bool
-	data       []byte
+	data      []byte
 }
 
 // part decodes the next item into v. With fixed, v lies in no list, map or pointer.

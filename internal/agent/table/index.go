@@ -41,7 +41,8 @@ type Ordering struct {
 
 // An Index is one of a Declaration's.
 type Index struct {
-	table *Declaration
+	table   *Declaration
+	options IndexOptions
 	// name is its whole definition, and is part of the stored format.
 	name  string
 	group indexField
@@ -61,29 +62,19 @@ type indexField struct {
 
 // DeclareIndex adds an index to a table. A mistake in it is reported as one in the table.
 func DeclareIndex(d *Declaration, group reflect.Type, options IndexOptions) *Index {
-	x := &Index{table: d}
+	x := &Index{table: d, options: options}
 	if d.inUse.Load() {
 		x.err = errors.New("it was declared after the program started, so it has no entries; call state.NewIndex at package level")
 	} else if d.err == nil {
-		if err := x.define(group, options); err != nil {
-			d.err = fmt.Errorf("its index by %s: %w", options.Group, err)
-		}
+		x.noteMistake(x.define(group))
 	}
 	return x
 }
 
-func (x *Index) define(group reflect.Type, options IndexOptions) (err error) {
-	d, own := x.table, x.table.forms[0]
+func (x *Index) define(group reflect.Type) (err error) {
+	d, own, options := x.table, x.table.forms[0], x.options
 	if x.group, err = own.indexField(Ordering{Field: options.Group}, false); err != nil {
 		return err
-	}
-	x.name = fmt.Sprintf("%q", options.Group)
-	if x.group.spelling == respelled {
-		suffix, err := x.group.respelledName()
-		if err != nil {
-			return err
-		}
-		x.name += suffix
 	}
 	for _, o := range options.Order {
 		f, err := own.indexField(o, true)
@@ -94,6 +85,43 @@ func (x *Index) define(group reflect.Type, options IndexOptions) (err error) {
 			return fmt.Errorf("%s is a %s, which marshals itself, so another build may sort its values otherwise; sort by a field of a plain type", o.Field, f.typ)
 		}
 		x.order = append(x.order, f)
+	}
+	if x.group.typ != group {
+		return fmt.Errorf("the field is a %s, and not a %s", x.group.typ, group)
+	}
+	d.unnamed = append(d.unnamed, x)
+	return nil
+}
+
+// nameIndexes completes a declaration. It waits until the program starts, since a field's methods may use variables that are initialised after the index.
+func (d *Declaration) nameIndexes() {
+	d.naming.Lock()
+	defer d.naming.Unlock()
+	for _, x := range d.unnamed {
+		x.noteMistake(x.enlist())
+	}
+	d.unnamed = nil
+}
+
+func (x *Index) noteMistake(err error) {
+	if err != nil && x.table.err == nil {
+		x.table.err = fmt.Errorf("its index by %s: %w", x.options.Group, err)
+	}
+}
+
+// enlist names the index, and adds it to its table unless that has it.
+func (x *Index) enlist() error {
+	d, own, options := x.table, x.table.forms[0], x.options
+	x.name = fmt.Sprintf("%q", options.Group)
+	changesUnseen := x.group.isVerbatimString() || slices.ContainsFunc(x.order, indexField.isVerbatimString)
+	if x.group.spelling == respelled {
+		suffix, sampled, err := x.group.respelledName()
+		if err != nil {
+			return err
+		}
+		x.name, changesUnseen = x.name+suffix, changesUnseen || !sampled
+	}
+	for _, o := range options.Order {
 		x.name += fmt.Sprintf(", %q", o.Field)
 		if o.Descending {
 			x.name += " descending"
@@ -106,8 +134,6 @@ func (x *Index) define(group reflect.Type, options IndexOptions) (err error) {
 	x.name = schema.IndexName(x.name, number)
 	place, declared := slices.BinarySearch(d.schema.Indexes, x.name)
 	switch {
-	case x.group.typ != group:
-		return fmt.Errorf("the field is a %s, and not a %s", x.group.typ, group)
 	case number > own.Number:
 		return fmt.Errorf("state.SameSince(%d) is above the table's number, which is %d", number, own.Number)
 	case declared:
@@ -116,7 +142,7 @@ func (x *Index) define(group reflect.Type, options IndexOptions) (err error) {
 	default:
 		d.indexes, d.schema.Indexes = append(d.indexes, x), slices.Insert(d.schema.Indexes, place, x.name)
 	}
-	if !options.StableMethods && (x.group.changesUnseen() || slices.ContainsFunc(x.order, indexField.changesUnseen)) {
+	if !options.StableMethods && changesUnseen {
 		d.schema.Refilled = slices.Compact(slices.Sorted(slices.Values(append(d.schema.Refilled, x.name))))
 	}
 	return nil

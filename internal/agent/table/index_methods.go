@@ -51,11 +51,9 @@ func spellingOf(t reflect.Type, sorts bool) spelling {
 	return respelled
 }
 
-// changesUnseen reports whether a build may give one of the field's values another spelling, and yet write all samples alike.
-// Those are an enum's numbers, and an array that marshals as its own bytes.
-func (f indexField) changesUnseen() bool {
-	zero := reflect.Zero(f.typ)
-	return f.spelling == respelled && !zero.CanInt() && !zero.CanUint() || f.spelling == verbatim && f.typ.Kind() == reflect.String
+// isVerbatimString reports whether the field is a string whose methods may learn to read an old name as a new one, which no sample shows.
+func (f indexField) isVerbatimString() bool {
+	return f.spelling == verbatim && f.typ.Kind() == reflect.String
 }
 
 // marshalsVerbatim takes an addressable string or array of bytes, on which its methods need not work.
@@ -88,14 +86,17 @@ func (f indexField) appendRespelled(buf []byte, v reflect.Value) ([]byte, error)
 
 // respelledName returns what a respelled group adds to its index's name: a hash of what the zero and an enum's numbers write.
 // So the index is filled again if a name is spelt anew, or if the zero of records that lack the field means something else.
-func (f indexField) respelledName() (string, error) {
+// Sampled says that it has seen the enum's names, and so is false for any other type, and if they are loaded later.
+func (f indexField) respelledName() (_ string, sampled bool, _ error) {
 	const lowest, highest = -128, 1023
-	value := reflect.New(f.typ).Elem()
+	value, names := reflect.New(f.typ).Elem(), map[string]bool{}
 	written, err := f.appendRespelled(nil, value)
 	for n := lowest; n <= highest && (value.CanInt() || value.CanUint()); n++ {
 		value.Set(reflect.ValueOf(n).Convert(f.typ))
 		name, _ := f.appendRespelled(nil, value) // Most numbers have none.
-		written = appendText(written, name)
+		if written = appendText(written, name); n != 0 {
+			names[string(name)] = true
+		}
 	}
-	return fmt.Sprintf(" as marshalled (%08x)", uint32(xxhash.Sum64(written))), err
+	return fmt.Sprintf(" as marshalled (%08x)", uint32(xxhash.Sum64(written))), len(names) > 1, err
 }

@@ -184,3 +184,21 @@ func TestAnIndexIsFilledAgainOnceAStringMayBeRespelled(t *testing.T) {
 		expectListed(ctx, t, byStage, "paid", i+1)
 	}
 }
+
+func TestAnIndexIsFilledAgainThoughItsEnumGetsItsNamesLate(t *testing.T) {
+	for _, inOpen := range []bool{false, true} {
+		h := &harbour{t: t, store: memory.New()}
+		for i, name := range []string{"settled", "settled", "paid"} {
+			renumber(t)
+			held, byStatus := indexedBy[status]()
+			if !inOpen {
+				renumber(t, "open", name)
+			}
+			ctx := h.deploy(held)
+			renumber(t, "open", name)
+			if _, _, err := byStatus.List(ctx, 1, "", 1); errors.Is(err, state.ErrIndexIncomplete) != (name == "paid" || inOpen && i > 0) {
+				t.Errorf("deploy %d, with the names set in open %t: %v", i+1, inOpen, err)
+			}
+		}
+	}
+}

@@ -110,7 +110,7 @@ func (x *Index) CursorAt(values []any) (cursor string, err error) {
 	var position []byte
 	for i, value := range values {
 		if i >= len(x.order) || reflect.TypeOf(value) != x.order[i].typ {
-			return "", fmt.Errorf("the index by %s has no ordering field number %d of the type %T", x.name, i+1, value)
+			return "", fmt.Errorf("the index by %s has no ordering field number %d of the type %T", x.options.Group, i+1, value)
 		}
 		addressable := reflect.New(x.order[i].typ).Elem()
 		addressable.Set(reflect.ValueOf(value))
