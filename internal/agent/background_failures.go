@@ -31,9 +31,14 @@ func (a *Agent) backgroundFailures(module int, work decl.Background) *background
 // note records a failure, after which background work waits for pause.
 func (f *backgroundFailures) note(err error, pause time.Duration) {
 	f.stopTimer()
+	f.noteLasting(err)
+	f.expiry = time.AfterFunc(pause+lastPause, func() { f.board.Clear(f.failing) })
+}
+
+// noteLasting records a failure whose condition does not expire.
+func (f *backgroundFailures) noteLasting(err error) {
 	f.board.Raise(f.failing, fmt.Sprintf("%s is failing: %v", f.name, err))
 	f.board.Record(f.restarted, fmt.Sprintf("%s failed, and is started again: %v", f.name, err))
-	f.expiry = time.AfterFunc(pause+lastPause, func() { f.board.Clear(f.failing) })
 }
 
 // end clears the condition, since background work has finished or will not run here again.

@@ -1,9 +1,10 @@
 package agent
 
 import (
-	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/placewell/placewell/internal/agent/decl"
 	"github.com/placewell/placewell/internal/agent/txn"
 	"github.com/placewell/placewell/internal/base/outcome"
 )
@@ -19,7 +20,8 @@ type moduleTransactions struct {
 	ever atomic.Bool
 	// closing is its Close, which has no other context.
 	closing txn.Function
-	logged  sync.Once
+	// reported is the Unix time of the last report of a refusal.
+	reported atomic.Int64
 }
 
 func (f *frame) moduleTransactions() *moduleTransactions {
@@ -65,7 +67,10 @@ func (f *frame) CheckPlainStep() error {
 	if life == nil || !life.opened.Load() || !m.ever.Load() || m.closing.IsCurrent() {
 		return nil
 	}
-	// Such a goroutine has no caller to return its error to.
-	m.logged.Do(func() { Logger(f).Error("work with the context of open is refused", "error", errContextOfOpen) })
+	// Such a goroutine has no caller to return its error to. So it counts as failing background work, which also tells against a new release.
+	if now := time.Now().Unix(); m.reported.Swap(now) != now {
+		Logger(f).Error("work with the context of open is refused", "error", errContextOfOpen)
+		f.scope.agent.backgroundFailures(f.at.Node.Module, decl.Background{}).noteLasting(errContextOfOpen)
+	}
 	return errContextOfOpen
 }
