@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/field"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/store/kv"
@@ -95,4 +96,21 @@ func (l *Ledger) Abort(a *Attempt, decision []byte, version uint64, answer []byt
 			}
 		}
 	})
+}
+
+func timeLeft(t kv.Txn) time.Duration {
+	return kv.MaxTxnTime - time.Since(time.UnixMicro(int64(t.Born)))
+}
+
+// abortIfOverdue ends a claim's transaction once its time is up by the wall clock, since its client may have been told
+// that it aborted. The shard's own clock stands still while the shard is down. A wrong clock can only cost an abort.
+func abortIfOverdue(ctx context.Context, store kv.Store, key kv.Key, found entry) error {
+	if !found.isAtomicClaim() {
+		return nil
+	}
+	row, err := store.Get(ctx, kv.Txn{Slot: key.Slot(), ID: found.attempt}.Key())
+	if t := kv.ReadTxn(new(field.Read(row.Value))); err == nil && t.ID == found.attempt && timeLeft(t) < 0 {
+		return t.Abort(ctx, store, nil)
+	}
+	return err
 }
