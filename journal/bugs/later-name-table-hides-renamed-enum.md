@@ -1,7 +1,9 @@
-# A table of names that was initialised late hid a renamed enum
+# Samples of an enum were taken before its names were initialised
 
 - **Found by:** a model testing [an earlier fix](renamed-enum-empties-index.md). After a deploy that renamed a constant, `List` gave 0 of 20 records.
-- **Cause:** The samples were marshalled in `NewIndex`, before the map that the methods read was initialised. Every sample failed, in both builds.
-- **Fix:** An index gets its name when the program starts. If no number has a name of its own even then, each deploy fills the index again, as for a string.
-- **Cost:** Such an index is filled once more.
-- **Test:** `TestAnIndexIsFilledAgainThoughItsEnumGetsItsNamesLate` was seen to fail, and passed 20 runs with the race detector.
+  Worse, a method that built its table of names on first use kept an empty one, and 20 of 20 records were stored with no status.
+- **Cause:** `NewIndex` marshalled samples, before the map that the methods read was initialised.
+- **Fix:** An index is defined when the program starts. The samples of an enum's numbers are gone, since they missed large numbers and gave the methods values that no program has.
+  Each deploy fills such an index again, unless the program says `state.StableMethods`.
+- **Cost:** Until it says so, the index refuses reads after every deploy.
+- **Test:** `TestDeclaringAnIndexCallsNoMethod` and `TestAnIndexIsFilledAgainOnceAnEnumIsRespelled` were seen to fail, and passed 20 runs with the race detector.

@@ -14,5 +14,5 @@ No sample shows a new spelling of a string, so `List` still missed its older rec
 - **Fix:** Such an index depends on a build's code, as one under a conversion does. So each version fills it for itself, unless the program says `state.StableMethods`. A rollback from a build that did not say so fills it too.
 - **Cost:** Until the program adds that option, the index refuses reads after every deploy.
 - **Not taken:** Grouping strings by their memory again misses a constant whose text changes while its stored name stays. Checking one record of each group misses what the old version writes during the rollout.
-- **What is left:** An integer outside -128 to 1,023 must go on writing the same bytes, as the manual has always required. Filling every enum's index at each deploy seemed too high a price for that.
+- **Later:** This rule [replaced the samples of enums](later-name-table-hides-renamed-enum.md) too.
 - **Test:** `TestAnIndexIsFilledAgainOnceAStringMayBeRespelled` was seen to fail, and passed 20 runs with the race detector.

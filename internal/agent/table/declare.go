@@ -53,9 +53,9 @@ type Declaration struct {
 	indexes     []*Index
 	err         error
 	inUse       atomic.Bool
-	// unnamed has the indexes that nameIndexes has yet to add, under naming.
-	unnamed []*Index
-	naming  sync.Mutex
+	// undefined has the indexes that defineIndexes has yet to add, under defining.
+	undefined []*Index
+	defining  sync.Mutex
 }
 
 // Any is implemented by whatever embeds a *Declaration.
@@ -154,7 +154,7 @@ func Describe(tables []Any) ([]schema.Table, error) {
 	var problems []error
 	for _, each := range tables {
 		d := each.declaration()
-		d.nameIndexes()
+		d.defineIndexes()
 		i, found := slices.BinarySearchFunc(described, d.schema, func(a, b schema.Table) int {
 			return strings.Compare(a.Name, b.Name)
 		})

@@ -41,8 +41,9 @@ type Ordering struct {
 
 // An Index is one of a Declaration's.
 type Index struct {
-	table   *Declaration
-	options IndexOptions
+	table     *Declaration
+	groupType reflect.Type
+	options   IndexOptions
 	// name is its whole definition, and is part of the stored format.
 	name  string
 	group indexField
@@ -62,19 +63,40 @@ type indexField struct {
 
 // DeclareIndex adds an index to a table. A mistake in it is reported as one in the table.
 func DeclareIndex(d *Declaration, group reflect.Type, options IndexOptions) *Index {
-	x := &Index{table: d, options: options}
+	x := &Index{table: d, groupType: group, options: options}
 	if d.inUse.Load() {
 		x.err = errors.New("it was declared after the program started, so it has no entries; call state.NewIndex at package level")
-	} else if d.err == nil {
-		x.noteMistake(x.define(group))
+	} else {
+		d.undefined = append(d.undefined, x)
 	}
 	return x
 }
 
-func (x *Index) define(group reflect.Type) (err error) {
+// defineIndexes completes a declaration. It waits until the program starts, since it calls the fields'
+// marshalling methods, which may use variables that are initialised after the index.
+func (d *Declaration) defineIndexes() {
+	d.defining.Lock()
+	defer d.defining.Unlock()
+	for ; len(d.undefined) > 0 && d.err == nil; d.undefined = d.undefined[1:] {
+		x := d.undefined[0]
+		if err := x.define(); err != nil {
+			d.err = fmt.Errorf("its index by %s: %w", x.options.Group, err)
+		}
+	}
+}
+
+func (x *Index) define() (err error) {
 	d, own, options := x.table, x.table.forms[0], x.options
 	if x.group, err = own.indexField(Ordering{Field: options.Group}, false); err != nil {
 		return err
+	}
+	x.name = fmt.Sprintf("%q", options.Group)
+	if x.group.spelling == respelled {
+		suffix, err := x.group.respelledName()
+		if err != nil {
+			return err
+		}
+		x.name += suffix
 	}
 	for _, o := range options.Order {
 		f, err := own.indexField(o, true)
@@ -85,43 +107,6 @@ func (x *Index) define(group reflect.Type) (err error) {
 			return fmt.Errorf("%s is a %s, which marshals itself, so another build may sort its values otherwise; sort by a field of a plain type", o.Field, f.typ)
 		}
 		x.order = append(x.order, f)
-	}
-	if x.group.typ != group {
-		return fmt.Errorf("the field is a %s, and not a %s", x.group.typ, group)
-	}
-	d.unnamed = append(d.unnamed, x)
-	return nil
-}
-
-// nameIndexes completes a declaration. It waits until the program starts, since a field's methods may use variables that are initialised after the index.
-func (d *Declaration) nameIndexes() {
-	d.naming.Lock()
-	defer d.naming.Unlock()
-	for _, x := range d.unnamed {
-		x.noteMistake(x.enlist())
-	}
-	d.unnamed = nil
-}
-
-func (x *Index) noteMistake(err error) {
-	if err != nil && x.table.err == nil {
-		x.table.err = fmt.Errorf("its index by %s: %w", x.options.Group, err)
-	}
-}
-
-// enlist names the index, and adds it to its table unless that has it.
-func (x *Index) enlist() error {
-	d, own, options := x.table, x.table.forms[0], x.options
-	x.name = fmt.Sprintf("%q", options.Group)
-	changesUnseen := x.group.isVerbatimString() || slices.ContainsFunc(x.order, indexField.isVerbatimString)
-	if x.group.spelling == respelled {
-		suffix, sampled, err := x.group.respelledName()
-		if err != nil {
-			return err
-		}
-		x.name, changesUnseen = x.name+suffix, changesUnseen || !sampled
-	}
-	for _, o := range options.Order {
 		x.name += fmt.Sprintf(", %q", o.Field)
 		if o.Descending {
 			x.name += " descending"
@@ -134,6 +119,8 @@ func (x *Index) enlist() error {
 	x.name = schema.IndexName(x.name, number)
 	place, declared := slices.BinarySearch(d.schema.Indexes, x.name)
 	switch {
+	case x.group.typ != x.groupType:
+		return fmt.Errorf("the field is a %s, and not a %s", x.group.typ, x.groupType)
 	case number > own.Number:
 		return fmt.Errorf("state.SameSince(%d) is above the table's number, which is %d", number, own.Number)
 	case declared:
@@ -142,7 +129,7 @@ func (x *Index) enlist() error {
 	default:
 		d.indexes, d.schema.Indexes = append(d.indexes, x), slices.Insert(d.schema.Indexes, place, x.name)
 	}
-	if !options.StableMethods && changesUnseen {
+	if !options.StableMethods && (x.group.dependsOnBuild() || slices.ContainsFunc(x.order, indexField.dependsOnBuild)) {
 		d.schema.Refilled = slices.Compact(slices.Sorted(slices.Values(append(d.schema.Refilled, x.name))))
 	}
 	return nil

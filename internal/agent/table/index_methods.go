@@ -51,9 +51,9 @@ func spellingOf(t reflect.Type, sorts bool) spelling {
 	return respelled
 }
 
-// isVerbatimString reports whether the field is a string whose methods may learn to read an old name as a new one, which no sample shows.
-func (f indexField) isVerbatimString() bool {
-	return f.spelling == verbatim && f.typ.Kind() == reflect.String
+// dependsOnBuild reports whether another build's methods may give the field other entries. Even those of a verbatim string may read an old name as a new one.
+func (f indexField) dependsOnBuild() bool {
+	return f.spelling == respelled || f.spelling == verbatim && f.typ.Kind() == reflect.String
 }
 
 // marshalsVerbatim takes an addressable string or array of bytes, on which its methods need not work.
@@ -84,19 +84,9 @@ func (f indexField) appendRespelled(buf []byte, v reflect.Value) ([]byte, error)
 	return append(buf, data...), nil
 }
 
-// respelledName returns what a respelled group adds to its index's name: a hash of what the zero and an enum's numbers write.
-// So the index is filled again if a name is spelt anew, or if the zero of records that lack the field means something else.
-// Sampled says that it has seen the enum's names, and so is false for any other type, and if they are loaded later.
-func (f indexField) respelledName() (_ string, sampled bool, _ error) {
-	const lowest, highest = -128, 1023
-	value, names := reflect.New(f.typ).Elem(), map[string]bool{}
-	written, err := f.appendRespelled(nil, value)
-	for n := lowest; n <= highest && (value.CanInt() || value.CanUint()); n++ {
-		value.Set(reflect.ValueOf(n).Convert(f.typ))
-		name, _ := f.appendRespelled(nil, value) // Most numbers have none.
-		if written = appendText(written, name); n != 0 {
-			names[string(name)] = true
-		}
-	}
-	return fmt.Sprintf(" as marshalled (%08x)", uint32(xxhash.Sum64(written))), len(names) > 1, err
+// respelledName returns what a respelled group adds to its index's name. So the index is filled
+// again if the zero, which records that lack the field have, means something else.
+func (f indexField) respelledName() (string, error) {
+	zero, err := f.appendRespelled(nil, reflect.New(f.typ).Elem())
+	return fmt.Sprintf(" as marshalled (%08x)", uint32(xxhash.Sum64(zero))), err
 }

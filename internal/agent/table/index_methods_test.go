@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/placewell/placewell/internal/agent/table"
@@ -119,7 +120,7 @@ func TestAnIndexIsFilledAgainOnceAnEnumIsRespelled(t *testing.T) {
 	for i, name := range []string{"settled", "settled", "paid"} {
 		renumber(t, "open", name)
 		held, byStatus := indexedBy[status]()
-		if _, _, err := byStatus.List(h.deploy(held), 1, "", 1); errors.Is(err, state.ErrIndexIncomplete) != (name == "paid") {
+		if _, _, err := byStatus.List(h.deploy(held), 1, "", 1); errors.Is(err, state.ErrIndexIncomplete) != (i > 0) {
 			t.Errorf("deploy %d, which writes %s: %v", i+1, name, err)
 		}
 	}
@@ -185,20 +186,24 @@ func TestAnIndexIsFilledAgainOnceAStringMayBeRespelled(t *testing.T) {
 	}
 }
 
-func TestAnIndexIsFilledAgainThoughItsEnumGetsItsNamesLate(t *testing.T) {
-	for _, inOpen := range []bool{false, true} {
-		h := &harbour{t: t, store: memory.New()}
-		for i, name := range []string{"settled", "settled", "paid"} {
-			renumber(t)
-			held, byStatus := indexedBy[status]()
-			if !inOpen {
-				renumber(t, "open", name)
-			}
-			ctx := h.deploy(held)
-			renumber(t, "open", name)
-			if _, _, err := byStatus.List(ctx, 1, "", 1); errors.Is(err, state.ErrIndexIncomplete) != (name == "paid" || inOpen && i > 0) {
-				t.Errorf("deploy %d, with the names set in open %t: %v", i+1, inOpen, err)
-			}
-		}
+// A counted counts the calls of its methods.
+type counted string
+
+var marshalledCount atomic.Int32
+
+func (c counted) MarshalBinary() ([]byte, error) {
+	marshalledCount.Add(1)
+	return []byte("is " + c), nil
+}
+
+func (c *counted) UnmarshalBinary(data []byte) error {
+	*c = counted(data[len("is "):])
+	return nil
+}
+
+func TestDeclaringAnIndexCallsNoMethod(t *testing.T) {
+	before := marshalledCount.Load()
+	if indexedBy[counted](); marshalledCount.Load() != before {
+		t.Error("a method was called, perhaps before its package was initialised")
 	}
 }

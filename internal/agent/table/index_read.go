@@ -107,6 +107,7 @@ func (r indexReader[T]) page(ctx context.Context, from kv.Key, limit int, add fu
 
 // CursorAt returns the cursor of a page that begins at the given values of the first ordering fields.
 func (x *Index) CursorAt(values []any) (cursor string, err error) {
+	x.table.defineIndexes()
 	var position []byte
 	for i, value := range values {
 		if i >= len(x.order) || reflect.TypeOf(value) != x.order[i].typ {

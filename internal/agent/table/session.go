@@ -85,7 +85,7 @@ func NewSession(config Config) *Session {
 	}
 	s := &Session{config: config, declared: map[*Declaration]bool{}, pipelines: map[pipelineKey]*pipeline{}}
 	for _, t := range config.Tables {
-		t.declaration().nameIndexes()
+		t.declaration().defineIndexes()
 		s.declared[t.declaration()] = true
 		t.declaration().inUse.Store(true)
 	}
