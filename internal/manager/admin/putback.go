@@ -3,7 +3,6 @@ package admin
 import (
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -83,8 +82,7 @@ func Withdrawn(serving *control.Release, file []byte, listed []string) (names []
 		if setting != "*" {
 			k = k.child(setting)
 		}
-		kept := k.texts("", now[name])
-		if slices.ContainsFunc(k.texts("", then), func(text string) bool { return !slices.Contains(kept, text) }) {
+		if !k.keepsTexts(then, now[name]) {
 			names = append(names, name)
 		}
 	}
@@ -92,31 +90,32 @@ func Withdrawn(serving *control.Release, file []byte, listed []string) (names []
 	return names
 }
 
-// texts returns each text and each key of a map that is known within a value, after its path.
-func (k known) texts(path string, value any) (all []string) {
+// keepsTexts reports whether each text and each key of a map that is known within then has the same place in now. Items may have moved.
+func (k known) keepsTexts(then, now any) bool {
 	if k == nil {
-		return nil
+		return true
 	}
-	switch value := value.(type) {
+	switch then := then.(type) {
 	case given:
-		return k.texts(path, value.value)
+		setting, _ := now.(given)
+		return k.keepsTexts(then.value, setting.value)
 	case []any:
-		for _, item := range value {
-			all = append(all, k.texts(path, item)...)
+		items, _ := now.([]any)
+		for _, item := range then {
+			if !k.keepsTexts(item, nil) && !slices.ContainsFunc(items, func(other any) bool { return k.keepsTexts(item, other) }) {
+				return false
+			}
 		}
 	case map[string]any:
-		for key, inner := range value {
-			below := path + strconv.Quote(strings.ToLower(key))
-			if len(k) == 0 || k["*"] != nil {
-				below = path + strconv.Quote(key)
-				all = append(all, below)
+		table, _ := now.(map[string]any)
+		for key, inner := range then {
+			other, has := table[spelling(table, key, k)]
+			if isMap := len(k) == 0 || k["*"] != nil; isMap && !has || !k.child(key).keepsTexts(inner, other) {
+				return false
 			}
-			all = append(all, k.child(key).texts(below, inner)...)
 		}
 	case string:
-		if value != "" && holdsText(value) {
-			return []string{path + "=" + value}
-		}
+		return then == "" || !holdsText(then) || then == now
 	}
-	return all
+	return true
 }
