@@ -40,19 +40,37 @@ func heldGateways(t *testing.T) (gateways []string, arrived chan struct{}, relea
 	return []string{gateway.URL, gateway.URL, gateway.URL}, arrived, release
 }
 
+// keeping returns a client that has used its one connection.
+func keeping(t *testing.T, url string) *http.Client {
+	client := &http.Client{Transport: &http.Transport{MaxConnsPerHost: 1}}
+	t.Cleanup(client.CloseIdleConnections)
+	must.Eventually(t, "the proxy answers", func() bool { return send(client, http.MethodGet, url).status == http.StatusOK })
+	return client
+}
+
+func TestAnHAProxyThatStopsSoftlyServesAKeptConnection(t *testing.T) {
+	t.Parallel()
+	gateways, _, _ := heldGateways(t)
+	path, address := configure(t, "haproxy.cfg", gateways)
+	haproxy, url := exec.Command(needProgram(t, "haproxy"), "-db", "-n", "200", "-f", path), "http://"+address
+	background(t, haproxy)
+	payer, watcher := keeping(t, url), keeping(t, url)
+	must.Pass(t, haproxy.Process.Signal(syscall.SIGUSR1))
+	must.Eventually(t, "it sends its clients away", func() bool { return !listening(address) && saysClose(t, watcher, url) })
+	var refused error
+	if a := send(payer, http.MethodPost, url); a.status == http.StatusServiceUnavailable {
+		refused = errors.New("a POST was refused")
+	}
+	knownbug.Expect(t, "haproxy-crashes-at-reload", refused)
+}
+
 func TestASecondHAProxyTakesOverWithoutBreakingARequest(t *testing.T) {
 	t.Parallel()
 	gateways, arrived, release := heldGateways(t)
 	path, address := configure(t, "haproxy.cfg", gateways)
 	old, url := exec.Command(needProgram(t, "haproxy"), "-db", "-n", "200", "-f", path), "http://"+address
 	background(t, old)
-	keeping := func() *http.Client {
-		client := &http.Client{Transport: &http.Transport{MaxConnsPerHost: 1}}
-		t.Cleanup(client.CloseIdleConnections)
-		must.Eventually(t, "HAProxy answers", func() bool { return send(client, http.MethodGet, url).status == http.StatusOK })
-		return client
-	}
-	payer, watcher, streamer := keeping(), keeping(), keeping()
+	payer, watcher, streamer := keeping(t, url), keeping(t, url), keeping(t, url)
 	paid := make(chan answer, 1)
 	go func() { paid <- send(payer, http.MethodPost, url+"/hold") }()
 	<-arrived
