@@ -20,6 +20,7 @@ func (s *Scope) StartWith(by kv.Writer, first kv.Rider, run func(*Op) error) err
 	if err := op.queue(false); err != nil {
 		return err
 	}
+	defer op.awaitIfShared()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if op.before != nil || s.keys[op.place].writtenByCaller || len(first.Value) > kv.MaxRiderBytes {

@@ -32,6 +32,8 @@ type Op struct {
 	done   chan struct{}
 	// swaps is set if it writes its record once, and no other key. FirstWrite is set if a call may overtake it.
 	swaps, firstWrite bool
+	// shared is set if another process may be at work in the transaction as it starts.
+	shared bool
 	// Found is the record to which its first step has lost, as a rider. It is a guess.
 	Found kv.Record
 	// access is noted as it ends if it is awaited, and otherwise at once. That of a counter has no usage.
@@ -55,7 +57,16 @@ func (s *Scope) Start(by kv.Writer, key kv.Key, run func(*Op) error) error {
 		return err
 	}
 	go op.complete(run)
+	op.awaitIfShared()
 	return nil
+}
+
+// awaitIfShared waits for a write that another process would otherwise miss, since that does not have this branch's queues.
+func (op *Op) awaitIfShared() {
+	if op.shared {
+		op.scope.send()
+		<-op.done
+	}
 }
 
 // complete is the goroutine of an operation that nobody waits for.
@@ -186,7 +197,8 @@ func (op *Op) queue(awaited bool) error {
 		return s.broken
 	}
 	k := &s.keys[op.place]
-	op.firstWrite = op.swaps && !s.called && s.remoteCalls == 0 && !k.locked && k.last == nil
+	op.shared = s.called || s.remoteCalls > 0
+	op.firstWrite = op.swaps && !op.shared && !k.locked && k.last == nil
 	k.firstWrite = op.firstWrite
 	op.before, op.done = k.last, make(chan struct{})
 	k.last = op.done
