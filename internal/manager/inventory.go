@@ -106,7 +106,7 @@ func (c *machineInventory) update(removed []string) error {
 	var writes []records.Write
 	for number, l := range after {
 		if l != before[number] {
-			writes = append(writes, listingKeys.Key(number).Set(l))
+			writes = append(writes, listingKeys.Key(number).Set(l).Repair())
 		}
 	}
 	for number := range before {

@@ -231,9 +231,9 @@ func (p *placer) step() time.Duration {
 	for _, note := range notes {
 		r.Logger.Info("placement", "version", p.release.Version, "decision", note)
 	}
-	// A decision is logged before nodes act on it. If the log refuses, as when its disk is full, repairs go
+	// A decision is logged before nodes act on it. If the log refuses, repairs go
 	// on all the same, unless they start a limited copy: the next leader would not count that one.
-	if state != nil && p.log(state) == nil {
+	if state != nil && p.log(state, revision != p.revision) == nil {
 		p.revision, p.logged, p.loggedState = revision, time.Now(), state
 	} else if state != nil && state.AddsLimitedCopy(p.loggedState) {
 		p.withheld = true
@@ -259,9 +259,12 @@ func heldByRollout(state *rollout.State, version control.Version, nodes []fleet.
 }
 
 // log stores the planner's state, and deletes that of every version that is gone.
-func (p *placer) log(state *planner.State) error {
+func (p *placer) log(state *planner.State, decided bool) error {
 	r := p.leaderState
 	writes := []records.Write{planKeys.Key(p.release.Version).Set(state)}
+	if decided {
+		writes[0] = writes[0].Repair()
+	}
 	r.mu.Lock()
 	r.plans[p.release.Version] = state
 	rollouts := r.driver.State()

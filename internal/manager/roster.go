@@ -81,7 +81,7 @@ func (s *roster) add() {
 	defer close(batch.done)
 	var writes []records.Write
 	for id, name := range batch.names {
-		writes = append(writes, holderKeys.Key(id).Set(name))
+		writes = append(writes, holderKeys.Key(id).Set(name).Repair())
 	}
 	r := s.leaderState
 	if batch.err = r.commit(writes...); batch.err != nil {
@@ -111,7 +111,7 @@ func (s *roster) forget() {
 	s.mu.Lock()
 	for _, id := range gone {
 		delete(s.names, id)
-		writes = append(writes, holderKeys.Key(id).Delete())
+		writes = append(writes, holderKeys.Key(id).Delete().Repair())
 	}
 	s.mu.Unlock()
 	if err := r.commit(writes...); err != nil {

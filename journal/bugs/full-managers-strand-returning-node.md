@@ -1,4 +1,9 @@
-# With the managers' disks full, a returning node does not serve (open)
+# A node that returned did not serve while the managers' disks were full
 
-Seen by a model testing the fixes of healing, with v0.7.0 too. The node of an only replica returned after 20 s, and still answered 503 a minute later.
-`status` showed no problem. The cause has not been traced, no fix has been tried, and there is no test yet.
+- **Found by:** a model testing the fixes of rollouts and placement.
+- **How it showed:** The node of an only replica was killed and started again. A minute later it still answered 503, and the module was down.
+- **Cause:** A node's new incarnation is logged before its first lease, and a plan that starts a limited module is logged before it is given out. Nearly full disks refused both.
+- **Fix:** The disks' reserve now takes each write by which the cluster gets over a fault: lease holders, machines, plans, servers and the shard map. Each replaces a bounded value.
+  Commands, and writes that recur with no fault, are still refused.
+- **Cost:** Faults use up a little of the reserve.
+- **Test:** `TestANewNodeGetsALeaseAndAnOnlyReplicaWhileTheManagersDisksAreFull`.

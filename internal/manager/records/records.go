@@ -55,9 +55,15 @@ type Family[T any] string
 type Write struct {
 	Key   string
 	Value []byte
-	// Reclaims means that the write is a step toward more room, so nearly full disks take its command.
+	// Reclaims means that the write is a step toward more room, or a Repair, so nearly full disks take its command.
 	Reclaims bool `cbor:"-"`
 	err      error
+}
+
+// Repair returns w as a write by which the cluster gets over a fault. It must replace a bounded value, and not recur without one.
+func (w Write) Repair() Write {
+	w.Reclaims = true
+	return w
 }
 
 // Set returns the write that stores value. The write fails if some manager could not

@@ -152,7 +152,7 @@ func (k *Keeper) replace(next *kv.Map, fresh bool) error {
 		}
 	}
 	next.Stamp(last, time.Since(k.leader.Credential.Founded()), fresh)
-	if err := k.leader.Commit(MapKey.Set(next)); err != nil {
+	if err := k.leader.Commit(MapKey.Set(next).Repair()); err != nil {
 		return err
 	}
 	// The client learns first, so that no floor can miss a shard that nodes use.
