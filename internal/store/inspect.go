@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/replica"
+	"github.com/placewell/placewell/internal/store/engine/postgres"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/shard"
 	"github.com/placewell/placewell/internal/transport/rpc"
@@ -38,6 +39,12 @@ func (s *server) registerUpkeep(mux *rpc.Mux) {
 		s.backups.plan.Store(&plan)
 		return none, nil
 	})
+	if database, ok := s.engine.(*postgres.Engine); ok {
+		kv.OpReconnect.Handle(mux, func(_ context.Context, none struct{}) (struct{}, error) {
+			database.Reconnect()
+			return none, nil
+		})
+	}
 	kv.OpLendLog.Handle(mux, s.lendLog)
 	kv.OpStop.Handle(mux, s.stop)
 	kv.OpVacate.Handle(mux, s.vacate)

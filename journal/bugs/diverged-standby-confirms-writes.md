@@ -6,4 +6,5 @@
 - **Fix:** A standby that is ahead of its primary does not count, and `status` says to rebuild it. That sign ends when the primary passes it. So on each connection only what
   a standby has replayed counts, until it has replayed something that it was sent there.
 - **Cost:** The first commits after a standby or a server has connected wait for replay. A synchronous standby whose replay is paused or delayed holds the shard up for that long.
+- **Its advice:** A model later promoted such a standby after the primary had passed it, and PostgreSQL panicked at the mixed log. `status` now says to stop the primary first.
 - **Test:** `TestAStandbyCountsOnlyOnceItHasReplayedWhatItWasSent`.

@@ -36,6 +36,9 @@ func (k *Keeper) discoverAll(ctx context.Context) (*kv.Topology, error) {
 		return nil, outcome.Refused(awaitingWitnesses)
 	}
 	topology, err := k.rediscover(ctx)
+	if err == nil && k.client.Reconnect(ctx, topology) {
+		topology, err = k.rediscover(ctx)
+	}
 	if err == nil && topology.Silence() != "" {
 		return nil, outcome.Refused("every shard must answer, and %s", topology.Silence())
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/fanout"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 // A copy of a database holds the same shard as its original, and each server of a PostgreSQL shard has
@@ -13,6 +14,24 @@ import (
 
 // othersWithin is how long an inspection of a shard that serves waits for the rest of its servers.
 const othersWithin = 200 * time.Millisecond
+
+// OpReconnect has a PostgreSQL server open new connections, to whichever database its connection string now leads to.
+var OpReconnect = rpc.Op[struct{}, struct{}](203)
+
+// Reconnect calls OpReconnect at each server of a topology's PostgreSQL shards, and reports whether it has any.
+// A server that misses the call shows another database than the rest, or none.
+func (c *Client) Reconnect(ctx context.Context, t *Topology) bool {
+	ctx, cancel := context.WithTimeout(ctx, inspectFor)
+	defer cancel()
+	var servers []string
+	for i, in := range t.Shards {
+		if in.Database != 0 {
+			servers = append(servers, t.Map.Shards[i]...)
+		}
+	}
+	fanout.All(servers, func(address string) (struct{}, error) { return callServer(ctx, c, address, OpReconnect) })
+	return servers != nil
+}
 
 // accounts returns, by address, the account of each server that can read the shard's rows now.
 func (c *Client) accounts(ctx context.Context, shard ShardID, servers []string) map[string]Inspection {

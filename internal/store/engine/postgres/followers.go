@@ -10,7 +10,8 @@ import (
 // shows by being ahead of the primary. Once the primary has passed it, it shows only by replaying nothing.
 
 var errDiverged = errors.New("the database's synchronous standby holds a log that the primary has lost, so a failover " +
-	"would lose every new write; promote it to get the lost writes back, or build it again from the primary")
+	"would lose every new write; build it again from the primary, or, to get the lost writes back, " +
+	"stop the primary at once, before it spoils that log, and promote the standby")
 
 // followers knows which connections of standbys have been seen to replay what they were sent.
 type followers struct {

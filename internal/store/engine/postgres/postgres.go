@@ -87,6 +87,7 @@ type Engine struct {
 	cluster    string
 	noFailover bool
 	id         atomic.Pointer[string] // of the database, once it has been reached
+	database   atomic.Uint64          // the last engine.Reading.Database
 	followers  followers
 	// These are clock.Times.
 	provenUntil, fullUntil, nextTripwire atomic.Int64
@@ -211,6 +212,12 @@ func (e *Engine) Await(ctx context.Context) (kv.Description, error) {
 		}
 	}
 	return kv.Description{Database: *e.id.Load()}, nil
+}
+
+// Reconnect has later transactions use new connections. The old ones stay with a database whose address has passed to another.
+func (e *Engine) Reconnect() {
+	e.provenUntil.Store(0)
+	e.pool.Reset()
 }
 
 // Done implements engine.Engine. The engine waits for its database for ever.

@@ -120,6 +120,9 @@ func (t *txn) queueClock() {
 			Clock: name, FormerClock: name ^ bits.Reverse64(uint64(file)), Time: now.Sub(started), Lineage: origin, MayRewind: true,
 			Database: name ^ bits.Reverse64(uint64(database)<<32|uint64(table)),
 		}
+		if err == nil && !slices.Contains([]uint64{0, t.reading.Database}, t.engine.database.Swap(t.reading.Database)) {
+			t.engine.Reconnect()
+		}
 		return err
 	})
 }
@@ -137,8 +140,7 @@ func (t *txn) send() error {
 		_, _ = t.engine.pool.Exec(t.ctx, evictStalled)
 	case t.engine.noteUnfit(err) || t.conn.Conn().IsClosed():
 		// The other connections lead to the same host, and would each fail in turn.
-		t.engine.provenUntil.Store(0)
-		t.engine.pool.Reset()
+		t.engine.Reconnect()
 	}
 	return err
 }

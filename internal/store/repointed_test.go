@@ -1,0 +1,28 @@
+package store_test
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+func TestAGenerationBeginsInTheDatabaseToWhichTheAddressNowLeads(t *testing.T) {
+	t.Parallel()
+	original, c := startPostgres(t), newCluster(t)
+	var target atomic.Value
+	target.Store(original.Address)
+	c.addRemindedShard(2, original.URL(c.network.proxy(t, clientHost, func() string { return target.Load().(string) })))
+	copied, client := copyOf(t, original), c.store()
+	overwrite(t, client, anyKey, "lost")
+	target.Store(copied.Address)
+
+	c.manager.Reconnect(t.Context(), new(kv.DiscoverTopology(c.shards, c.manager.Inspector(t.Context()))))
+	c.resume(0)
+	overwrite(t, client, anyKey, "later")
+	original.Crash()
+	if got := must.Have(client.Get(t.Context(), anyKey))(t); string(got.Value) != "later" {
+		t.Errorf("the copy has %q", got.Value)
+	}
+}
