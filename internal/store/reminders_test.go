@@ -12,6 +12,7 @@ import (
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/pki"
 )
 
 // remind is a leading manager that tells some servers of the first shard what it has seen, until each is restarted.
@@ -68,6 +69,13 @@ func restartTogether(servers []*server, change func(dir string) error) {
 	}
 }
 
+// writeAndLeave makes writes of which no client is left to testify.
+func (c *cluster) writeAndLeave() {
+	writer := c.client(pki.Process)
+	defer writer.Close()
+	fill(c.t, writer, "lost", 10)
+}
+
 var anyKey = kv.Key{Space: "any", Name: "key"}
 
 func TestAShardWithOldDisksNeverServes(t *testing.T) {
@@ -78,7 +86,7 @@ func TestAShardWithOldDisksNeverServes(t *testing.T) {
 	seen := c.shownMark()
 	restartTogether(servers, func(dir string) error { return os.CopyFS(snapshot(dir), os.DirFS(dir)) })
 	c.remind(seen, servers...)
-	fill(t, c.store(), "lost", 10)
+	c.writeAndLeave()
 	seen = c.shownMark()
 
 	restartTogether(servers, func(dir string) error {
@@ -112,12 +120,13 @@ func TestTheManagersSpeakForAServerThatIsSilentWhenItsDatabaseGoesBack(t *testin
 	servers := c.addRemindedShard(2, database.URL(database.Address))
 	servers[1].stop()
 	older := copyOf(t, database)
-	fill(t, c.store(), "lost", 10)
+	c.writeAndLeave()
 	seen := c.shownMark()
 	servers[0].stop()
 	database.Crash()
 
 	servers[1].restartOn(older)
+	wantNoService(t, c.store())
 	c.wantRefusals(servers[1], anyKey)
 	c.remind(seen, servers[1])
 	must.Eventually(t, "the shard has stopped", func() bool { return c.stopped(0) })
@@ -128,7 +137,7 @@ func TestAnEmptiedTableDoesNotHideTheRestoreThatFollows(t *testing.T) {
 	database, c := startPostgres(t), newCluster(t)
 	only := c.addRemindedShard(1, database.URL(database.Address))[0]
 	older := copyOf(t, database)
-	fill(t, c.store(), "lost", 10)
+	c.writeAndLeave()
 	seen := c.shownMark()
 	must.Pass(t, database.Exec(lockShard+"TRUNCATE placewell_rows"))
 	must.Eventually(t, "the server has seen the shard empty", func() bool {

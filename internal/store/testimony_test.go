@@ -56,19 +56,21 @@ func TestAReaderTestifiesForAWriterThatHasGone(t *testing.T) {
 	must.Have(reader.Get(t.Context(), anyKey))(t)
 	rewind()
 	c.resume(0)
-	overwrite(t, reader, anyKey, "its testimony is of an earlier generation")
+	must.Eventually(t, "its testimony no longer counts", func() bool { return confirms(t, reader, kv.RetryTimeout) })
 }
 
 func TestAReceiptIsTestimony(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
 	_, rewind := c.addCopiedShard()
-	sender, receiver, tag := c.client(pki.Node), c.client(pki.Process), uint64(0)
+	sender, receiver, heard := c.client(pki.Node), c.client(pki.Process), make(revisions, 1)
+	receiver.Inbox().Expect(1, heard)
 	must.Eventually(t, "a posted write's receipt arrives", func() bool {
-		tag++
-		leader, ready := receiver.Leader(anyKey)
-		posting := kv.Posting{Tag: tag, IfApplied: receiver.Inbox().Name}
-		return ready && sender.Post(kv.Write{Key: anyKey, Always: true}, leader, posting) && receiver.Inbox().Await(tag) != 0
+		_, _ = sender.Get(t.Context(), anyKey) // So it knows the leader.
+		leader, _ := sender.Leader(anyKey)
+		receiver.Leader(anyKey) // So it subscribes.
+		sender.Post(kv.Write{Key: anyKey, Always: true}, leader, kv.Posting{Tag: 1, IfApplied: receiver.Inbox().Name})
+		return len(heard) > 0
 	})
 	sender.Close()
 	rewind()
