@@ -121,20 +121,13 @@ func (h *healer) look(reports map[string]*presence.Report) heal.View {
 	return view
 }
 
-// awaitsUpgrade reports whether some member runs an earlier release. A store
-// server of such a release answers no poll, so this marks it as up in the view.
+// awaitsUpgrade reports whether some member that answers runs an earlier release.
 func (h *healer) awaitsUpgrade(view heal.View) bool {
 	ctx, cancel := context.WithTimeout(h.ctx, presence.Every/4)
 	defer cancel()
-	unpolled := slices.DeleteFunc(h.stores.Servers(), func(address string) bool { return view.Servers[address].Up })
-	earlier := h.stores.Releases(ctx, unpolled)
+	up := slices.DeleteFunc(h.stores.Servers(), func(address string) bool { return !view.Servers[address].Up })
+	earlier := h.stores.Releases(ctx, up)
 	maps.DeleteFunc(earlier, func(_ string, runs release.Number) bool { return runs >= release.Current })
-	for address := range earlier {
-		if server, listed := view.Servers[address]; listed {
-			server.Up = true
-			view.Servers[address] = server
-		}
-	}
 	return !h.upgraded() || len(earlier) > 0 ||
 		slices.ContainsFunc(h.fleet.Snapshot().Nodes, func(n fleet.Node) bool { return n.Up && n.Machine.Release < release.Current })
 }
@@ -155,7 +148,7 @@ func (h *healer) remember(view heal.View) {
 			delete(h.lastUp, address)
 		}
 	}
-	if !maps.Equal(h.known, h.logged) && h.commit(serversKey.Set(h.known)) == nil {
+	if !maps.Equal(h.known, h.logged) && h.commit(serversKey.Set(h.known).Repair()) == nil {
 		h.logged = maps.Clone(h.known)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/fanout"
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/presence"
 	"github.com/placewell/placewell/internal/manager/heal"
 	"github.com/placewell/placewell/internal/manager/records"
@@ -119,7 +120,7 @@ func describeServer(address string, known knownServer, report *presence.Report) 
 	s.Up, s.Zone, s.Reserved = true, report.Zone, report.Listed || report.Replica == nil
 	if report.Replica != nil {
 		s.Holds, s.Applied, s.Failing = presence.Lineage(*report.Replica), report.Replica.Applied, report.Replica.DiskFailing
-		s.Led = report.Replica.Leader != ""
+		s.Led, s.Outdated = report.Replica.Leader != "", report.Replica.Release < release.Current
 		s.Fetched, s.Full, s.Keeps = report.Replica.Fetched, report.Replica.Full, report.Keeps
 	}
 	return s

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/cluster/presence"
 	"github.com/placewell/placewell/internal/manager/admin"
@@ -80,10 +81,14 @@ func whyUnused(view heal.View, address string) string {
 		return "its disk lacks room; make some"
 	case from != nil:
 		return "it keeps its state until every member of " + groupName(*from) + " is healthy; see to those"
+	case s.Applied > 0 && slices.ContainsFunc(view.Groups, func(g heal.Group) bool { return g.Leader == "" && !g.Database }):
+		return "it holds a state that may be the latest of a shard that does not answer; keep it until every shard does"
 	case s.Applied > 0:
 		return "it holds a state that the cluster does not use; if that is not needed, stop every server that has it, and start them empty"
 	case s.Reserved:
 		return "it was told its group or database; give it a seat with `placewell shard add` or `replace`, or start it as a spare"
+	case s.Outdated:
+		return "it runs " + release.Previous.String() + "; upgrade it"
 	}
 	return "a server with an old disk keeps calling it; stop that one"
 }

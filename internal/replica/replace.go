@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/replica/consensus"
 	"github.com/placewell/placewell/internal/replica/statedb"
 	"github.com/placewell/placewell/internal/transport/rpc"
@@ -42,6 +43,14 @@ func checkRoomOf(s Status) error {
 	return nil
 }
 
+// checkRelease fails for a replica that might stop at the group's first command, or at its state.
+func checkRelease(address string, runs, leader release.Number) error {
+	if runs < leader {
+		return fmt.Errorf("%s runs %v, and the group's leader runs %v; upgrade it first", address, runs, leader)
+	}
+	return nil
+}
+
 func (o Operator) tryReplace(ctx context.Context, from, to string) error {
 	leader, err := o.leader(ctx)
 	if err != nil {
@@ -61,7 +70,7 @@ func (o Operator) tryReplace(ctx context.Context, from, to string) error {
 	case fresh.Address != to:
 		return fmt.Errorf("the server at %s calls itself %s; give that address, or start it with another --advertise", to, fresh.Address)
 	}
-	if err := checkRoomOf(fresh); err != nil {
+	if err := errors.Join(checkRoomOf(fresh), checkRelease(to, fresh.Release, leader.Release)); err != nil {
 		return err
 	}
 	// A member that answers keeps its seat until its successor has the files, so that the group is not one short meanwhile.
@@ -125,8 +134,17 @@ func (g *Group) copyAhead(ctx context.Context, leader copySource) (struct{}, err
 }
 
 func (g *Group) replace(ctx context.Context, r replacement) (struct{}, error) {
+	// An operator of release.Previous has not checked this.
+	conn, err := g.dial(r.To)
+	if err != nil {
+		return struct{}{}, err
+	}
+	conn.Close()
+	if err := checkRelease(r.To, conn.Release(), release.Current); err != nil {
+		return struct{}{}, err
+	}
 	p := g.newPending()
-	err := g.with(func(c *consensus.Core) { c.Replace(p, r.From, r.To, r.Incarnation) })
+	err = g.with(func(c *consensus.Core) { c.Replace(p, r.From, r.To, r.Incarnation) })
 	if err == nil {
 		_, err = p.Wait(ctx)
 	}

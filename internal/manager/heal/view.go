@@ -29,6 +29,8 @@ type Server struct {
 	Failing bool
 	// Full means that its disk is nearly full, or lacks room for a copy. It is no spare meanwhile.
 	Full bool
+	// Outdated means that it runs an earlier release, which may be unable to read a group's state. It is no spare meanwhile.
+	Outdated bool
 	// Keeps means that its disk has a state that it set aside.
 	Keeps bool
 	// Led means that its replica follows a leader, or leads.
@@ -98,7 +100,7 @@ func (v View) GroupOf(address string) string {
 // Spares returns, in order, the managers or the store servers that are up, empty and free to take any seat.
 func (v View) Spares(managers bool) (spares []string) {
 	for address, s := range v.Servers {
-		if s.Manager == managers && s.Up && !s.Failing && !s.Full && !s.Reserved && (s.Holds == 0 || v.onlyGreeted(s)) && v.GroupOf(address) == "" {
+		if s.Manager == managers && s.Up && !s.Failing && !s.Full && !s.Outdated && !s.Reserved && (s.Holds == 0 || v.onlyGreeted(s)) && v.GroupOf(address) == "" {
 			spares = append(spares, address)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -50,6 +51,16 @@ func (c *Client) Remind(ctx context.Context, address string, reminder Reminder) 
 // Recall calls OpRecall at one server.
 func (c *Client) Recall(ctx context.Context, address string) (Reminder, error) {
 	return callServer(ctx, c, address, OpRecall)
+}
+
+// StopIfOutdated stops a shard whose leader runs release.Previous, and so heeds no reminder. It needs no link, which may refuse such a leader.
+func (c *Client) StopIfOutdated(ctx context.Context, shard ShardID, leader string) (stopped bool, _ error) {
+	conn, err := c.pool.GetFor(ctx, leader, uint64(shard))
+	if err != nil || conn.Release() >= release.Current {
+		return false, err
+	}
+	_, err = OpStop.Call(ctx, conn, struct{}{})
+	return err == nil, err
 }
 
 // After reports whether m is the later of two marks in one history.

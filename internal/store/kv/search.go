@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -129,7 +130,7 @@ func (s *search) await(rank int, address string, via uint16) {
 			p.description, err = callOn(s.ctx, p, OpTestify, told)
 		}
 		if err == nil {
-			err = s.verify(p)
+			err = cmp.Or(s.verify(p), told.checkHeard(p.description))
 		}
 		if err == nil {
 			if p.description.Descends {

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -53,6 +54,14 @@ func (t *Testimony) Add(commit Mark) bool {
 // Without returns a copy of t that lacks some commits.
 func (t *Testimony) Without(commits ...Mark) Testimony {
 	return Testimony{slices.DeleteFunc(slices.Clone(t.Commits), func(m Mark) bool { return slices.Contains(commits, m) })}
+}
+
+// checkHeard refuses a server of release.Previous, which ignores a Testimony. It cannot read the rows that gave one, so its own are older.
+func (t *Testimony) checkHeard(by Description) error {
+	if len(t.Commits) > 0 && by.Stopwatch == 0 {
+		return errors.New("it has gone back to before its upgrade")
+	}
+	return nil
 }
 
 func (t *Testimony) latest() (latest Mark) {

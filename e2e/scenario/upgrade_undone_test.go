@@ -1,0 +1,47 @@
+//go:build scenarios
+
+package scenario
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/pki"
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+func TestUpgradeIsNotUndoneByAnOldSpareOrBySnapshots(t *testing.T) {
+	r := newEarlierRig(t, previous)
+	shard, spare := r.Shards[0], r.NewMember("store", "spare")
+	r.start(spare)
+	t.Cleanup(spare.Kill)
+	for _, m := range shard {
+		m.Kill()
+	}
+	for _, m := range shard {
+		must.Pass(t, os.CopyFS(m.Dir+".old", os.DirFS(m.Dir)))
+	}
+	r.restartOn(today(), append(shard[:3:3], r.Managers...)...)
+	asker := kv.NewClient(&rpc.Dialer{Credential: must.Have(r.authority().Issue(pki.Store, "test"))(t)}, 1)
+	defer asker.Close()
+	must.Eventually(t, "the managers know of a commit", func() bool {
+		reminder, _ := asker.Recall(t.Context(), shard[0].Address)
+		return reminder.Seen.Clock != 0
+	})
+
+	for _, command := range []string{previous.binaries(t), today()} {
+		r.install(command, "placewell")
+		r.says(r.try("replace", shard[0].Address, spare.Address), "upgrade it first")
+	}
+
+	for _, m := range shard {
+		m.Kill()
+		must.Pass(t, errors.Join(os.RemoveAll(m.Dir), os.Rename(m.Dir+".old", m.Dir)))
+	}
+	r.restartOn(previous.binaries(t), shard...)
+	r.install(today(), "placewell")
+	r.awaitProblem("back in time")
+}
