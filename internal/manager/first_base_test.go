@@ -1,6 +1,8 @@
 package manager_test
 
 import (
+	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -54,5 +56,24 @@ func TestTheFirstSecondsOfAGenerationCanBeRestored(t *testing.T) {
 		must(c.ResetShards(t.Context()))(t)
 		c.eventually("the build serves", func() bool { return c.status().Serving > 1 })
 		wantAllSince(time.Now())
+	})
+}
+
+func TestADoubtedPlanHidesNoFailureOfTheBackup(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c := startCluster(t, 1, 1, shortLease)
+		address, stop := c.addStore()
+		c.deployAll(withCard(""))
+		c.startBackup()
+		restore := c.backUp()
+		stop()
+		c.ok(os.RemoveAll(c.status().Store.Backup.Target))
+		c.startStore(address)
+		restore(false)
+		must(c.ResetShards(t.Context()))(t)
+		c.eventually("the build serves, and status has the shard's problem", func() bool {
+			status := c.status()
+			return status.Serving != 0 && strings.Contains(status.Store.Backup.Problem, "no backup can be read")
+		})
 	})
 }

@@ -206,7 +206,7 @@ func (h *Home) check(theirs pki.Cluster) error {
 	own := h.tie
 	if theirs.ID == own.ID && theirs.Lineage != 0 && !theirs.Recovery.Follows(own.Recovery) {
 		return fmt.Errorf("the leader of %s has a log from before the last `placewell recover`, so it counts as %w; stop the managers that were "+
-			"named as lost, and recover again or restore the managers", strings.Join(theirs.Managers, ","), ErrOtherCluster)
+			"named as lost, and if that does not help, restore the managers", strings.Join(theirs.Managers, ","), ErrOtherCluster)
 	}
 	if theirs.ID == 0 || own.ID == 0 || theirs.ID == own.ID {
 		return nil

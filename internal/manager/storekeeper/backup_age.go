@@ -109,7 +109,7 @@ func (k *Keeper) backupHealth(topology *kv.Topology) *admin.BackupHealth {
 		return nil
 	}
 	h := judgeBackup(plan, topology, k.measureBackup(plan, topology), time.Now())
-	if err != nil {
+	if !shipsDespite(err) || err != nil && h.Problem == "" {
 		h.Problem = err.Error()
 	}
 	return h
