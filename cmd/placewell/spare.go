@@ -11,7 +11,6 @@ import (
 	"strings"
 
 	"github.com/google/renameio/v2"
-	"golang.org/x/sys/unix"
 
 	"github.com/placewell/placewell/internal/base/durable"
 	"github.com/placewell/placewell/internal/cluster/presence"
@@ -60,6 +59,5 @@ func (m member) runReplica(ctx context.Context, state string, group []string, di
 	if err := errors.Join(err, agent.SetAside(filepath.Join(m.Dir, state))); err != nil {
 		return fmt.Errorf("setting the state aside: %w", err)
 	}
-	// The link leads to this release even if the binary on the disk has been upgraded since.
-	return fmt.Errorf("starting again: %w", unix.Exec("/proc/self/exe", os.Args, os.Environ()))
+	return fmt.Errorf("starting again: %w", startAgain())
 }
