@@ -33,6 +33,9 @@ func TestAStaleReminderDoesNotVouchForOldDisks(t *testing.T) {
 	others, away := servers[:2], servers[2]
 	c.remind(c.shownMark(), servers...)
 	away.stopReminders()
+	for _, s := range others {
+		s.stop()
+	}
 	began := time.Now()
 	must.Eventually(t, "its reminder is old", func() bool { return time.Since(began) > 2*kv.TestifyWithin })
 

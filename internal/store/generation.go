@@ -20,6 +20,9 @@ func (s *server) viewRecords(ctx context.Context, requests []*kv.Request, read f
 	var refused error
 	known := s.history.evidence()
 	err := s.view(ctx, requests, func(v *shard.View) {
+		if v.Err() != nil {
+			return // The view reports it.
+		}
 		switch awaited := s.history.awaited(known, v); {
 		case v.Stopped():
 			refused = errStopped

@@ -145,6 +145,9 @@ func (s *server) describe(ctx context.Context, _ struct{}) (kv.Description, erro
 	if err = cmp.Or(err, s.history.fault()); err == nil {
 		d.Blank, _ = s.isBlank(ctx, d) // A server that cannot read is still described.
 	}
+	if waiting := s.history.waiting.Load(); waiting != nil && d.Database != "" {
+		d.Waiting = (*waiting).Error()
+	}
 	return d, err
 }
 

@@ -46,7 +46,9 @@ type history struct {
 	// database is the engine.Reading.Database that last passed a check, or 0.
 	database atomic.Uint64
 	// rivalled is set while another server could serve the shard from another database. This one serves nothing meanwhile.
-	rivalled  atomic.Pointer[error]
+	rivalled atomic.Pointer[error]
+	// waiting says why no batch has passed its check since the start, or since the last that failed one.
+	waiting   atomic.Pointer[error]
 	reminders reminders
 	hearing   hearing
 	tenure    tenure
@@ -222,6 +224,7 @@ func (h *history) check(b *shard.Batch, known evidence) error {
 	if !b.Stopped() {
 		h.database.Store(b.Database())
 	}
+	h.waiting.Store(nil)
 	return nil
 }
 
@@ -231,7 +234,8 @@ func (s *server) afterFailedCheck(ctx context.Context, b *shard.Batch, jobs []*j
 		s.callRoll(ctx, b)
 		return jobs, true
 	}
-	s.borrowReminder(ctx, b.View)
+	s.borrowReminder(ctx, b.Settings())
+	s.history.waiting.Store(&err)
 	s.report(err)
 	endAll(jobs, err)
 	return nil, false

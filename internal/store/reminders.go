@@ -18,8 +18,8 @@ import (
 
 var errUnreminded = outcome.Refused("this server has yet to hear from the leading manager whether the shard has lost writes")
 
-// staleAfter is by how much a reminder may precede the leader or the start of a database that it vouches for.
-// It lets a new leader go on at once, but not one that has been paused or cut off.
+// staleAfter is how old a reminder may be for a server that has not read the rows for as long, such as a follower
+// or one that was paused. The shard may have gone on without it meanwhile, and then gone back.
 const staleAfter = 2 * time.Second
 
 // reminders holds what the managers have told a server of its shard's history.
@@ -33,17 +33,18 @@ type reminders struct {
 	expected atomic.Bool
 
 	mu sync.Mutex
-	// source is the shard.View.Source that the server last read, and staleBefore the least Since of a reminder for that.
-	source, staleBefore uint64
+	// lastRead is the kv.Stopwatch at which the server last read the rows, and staleBefore the least Since of a reminder that counts.
+	lastRead, staleBefore uint64
 }
 
-// leastSince returns the earliest kv.Stopwatch from which a reminder vouches for some rows.
-func (r *reminders) leastSince(v *shard.View) uint64 {
+// leastSince must be called when the server has read the rows. It returns the earliest kv.Stopwatch from which a reminder vouches for them.
+func (r *reminders) leastSince(now uint64) uint64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if v.Source() != r.source && v.Err() == nil {
-		r.source, r.staleBefore = v.Source(), max(r.staleBefore, kv.Stopwatch()-uint64(staleAfter))
+	if recently := now - uint64(staleAfter); r.lastRead < recently {
+		r.staleBefore = max(r.staleBefore, recently)
 	}
+	r.lastRead = max(r.lastRead, now)
 	return r.staleBefore
 }
 
@@ -92,7 +93,7 @@ func (e evidence) commitsFor(v *shard.View) []kv.Mark {
 
 // awaited returns the refusal of a server that has yet to hear from some witness of the rows, or nil.
 func (h *history) awaited(e evidence, v *shard.View) error {
-	switch least := h.reminders.leastSince(v); {
+	switch least := h.reminders.leastSince(kv.Stopwatch()); {
 	case !v.NeedsReminder(e.expected):
 		return nil
 	case e.Seen.Shard != v.Settings().ID() || e.outdated || e.Since < least:
@@ -132,9 +133,9 @@ func (h *history) recall(context.Context, struct{}) (kv.Reminder, error) {
 func (h *history) seen(context.Context, struct{}) (kv.Mark, error) { return h.evidence().Seen, nil }
 
 // borrowReminder asks the shard's other servers for theirs, in case the leading manager cannot reach this one.
-func (s *server) borrowReminder(ctx context.Context, v *shard.View) {
-	r, of := &s.history.reminders, v.Settings()
-	own, least := r.latest.Load(), r.leastSince(v)
+func (s *server) borrowReminder(ctx context.Context, of kv.Settings) {
+	r := &s.history.reminders
+	own, least := r.latest.Load(), r.leastSince(kv.Stopwatch())
 	if own != nil && own.Seen.Shard == of.ID() && own.Since >= least || r.asking.Swap(true) {
 		return
 	}

@@ -20,9 +20,9 @@ func TestAGenerationBeginsInTheDatabaseToWhichTheAddressNowLeads(t *testing.T) {
 
 	c.manager.Reconnect(t.Context(), new(kv.DiscoverTopology(c.shards, c.manager.Inspector(t.Context()))))
 	c.resume(0)
-	overwrite(t, client, anyKey, "later")
+	must.Eventually(t, "a write is confirmed", func() bool { return confirms(t, client, kv.RetryTimeout) })
 	original.Crash()
-	if got := must.Have(client.Get(t.Context(), anyKey))(t); string(got.Value) != "later" {
+	if got := must.Have(client.Get(t.Context(), anyKey))(t); string(got.Value) != "confirmed" {
 		t.Errorf("the copy has %q", got.Value)
 	}
 }

@@ -118,6 +118,7 @@ func Run(ctx context.Context, config Config) error {
 	s.history.dir = dir
 	s.history.reminders.expected.Store(config.Announce != nil)
 	s.history.reminders.staleBefore = kv.Stopwatch()
+	s.history.waiting.Store(&errHearing)
 	s.history.last.Store(&last)
 	s.history.shard.Store(uint64(last.Shard))
 	s.listTurn, s.intakeTurn, s.choreTurn = newRestingTurn(), newRestingTurn(), newRestingTurn()

@@ -43,7 +43,7 @@ func ShardHealth(ctx context.Context, dialer *rpc.Dialer, store *kv.Client, stor
 			return Replica{Address: address, State: "empty", Release: runs.String(), Waiting: "its database holds no shard"}
 		case described.Database != "":
 			*database = described.Database
-			return Replica{Address: address, State: Reachable, Release: runs.String()}
+			return Replica{Address: address, State: Reachable, Release: runs.String(), Waiting: described.Waiting}
 		}
 		status := replica.Operator{Dialer: dialer, Role: pki.Store, Members: []string{address}}.Statuses(ctx)
 		for _, member := range status[0].Members {

@@ -112,8 +112,6 @@ type Reading struct {
 	MayRewind bool
 	// Database tells one start of a database from every other, and from every copy. It is 0 unless MayRewind is set.
 	Database uint64
-	// Term is that of an embedded shard's leader.
-	Term uint64
 	// Exact says that the shard and all its clients have this one clock, so it cannot be fast.
 	Exact bool
 }

@@ -50,6 +50,8 @@ type Description struct {
 	Used bool
 	// Blank means that its database holds no shard. It is being added, or is the wrong one.
 	Blank bool `cbor:",omitempty"`
+	// Waiting, in the reply to OpDescribe, says why a server that reaches its database does not serve from it.
+	Waiting string `cbor:",omitempty"`
 	// Stopped, in the reply to OpAwait, is as in Inspection.
 	Stopped bool `cbor:",omitempty"`
 	// Receipts, in the reply to OpAwait, means that its followers may relay them.

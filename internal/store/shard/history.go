@@ -74,9 +74,6 @@ func (b *Batch) ExpectReminders() {
 // Database returns that of engine.Reading.
 func (v *View) Database() uint64 { return v.reading.Database }
 
-// Source changes with each leader and each start of a database, which may bring older rows.
-func (v *View) Source() uint64 { return max(v.reading.Database, v.reading.Term) }
-
 // lacks reports whether the rows are known not to descend from a commit.
 func (v *View) lacks(commit kv.Mark) bool {
 	switch {

@@ -153,7 +153,7 @@ type view struct {
 }
 
 // Clock implements engine.ClockReader.
-func (v view) Clock() engine.Reading { return engine.Reading{Lineage: lineageOf(v.term), Term: v.term} }
+func (v view) Clock() engine.Reading { return engine.Reading{Lineage: lineageOf(v.term)} }
 
 func lineageOf(term uint64) uint64 { return 1 + replica.RecoveryEpoch(term) }
 
