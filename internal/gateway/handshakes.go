@@ -14,6 +14,8 @@ const (
 	reviewsPerCount = 20
 	// The cores are saturated if they have been idle for under mostIdle of about the last meanOf readings, each of at least coresSpan.
 	mostIdle, meanOf, coresSpan = 0.2, 8, 30 * time.Millisecond
+	// A flood that is being ignored leaves them idle for under ampleIdle.
+	ampleIdle = 0.45
 )
 
 // NoteHandshake is told how much longer than usual a new connection took to open.
@@ -45,7 +47,7 @@ func (g *Gateway) reviewGate() {
 	ticks, readAt := g.readCores(), time.Now()
 	idle, readings := 1.0, 0.0
 	g.countIdleConnections()
-	for reviews := 1; g.obeyGate(idle < mostIdle); reviews++ {
+	for reviews := 1; g.obeyGate(idle < mostIdle, readings > 0 && idle > ampleIdle); reviews++ {
 		time.Sleep(reviewEvery)
 		if reviews%reviewsPerCount == 0 {
 			g.countIdleConnections()
@@ -77,10 +79,13 @@ func (g *Gateway) countIdleConnections() {
 	g.gate.NoteIdleConnections(idle)
 }
 
-func (g *Gateway) obeyGate(saturated bool) (watchful bool) {
+func (g *Gateway) obeyGate(saturated, ample bool) (watchful bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := g.config.Now()
+	if ample {
+		g.gate.NoteAmpleCPU()
+	}
 	verdict := g.gate.Review(now, saturated)
 	if g.paused && !verdict.Pause {
 		g.news.Ring()

@@ -173,3 +173,21 @@ func refusedOfNewClients(t *testing.T, jitter time.Duration) int32 {
 	})
 	return refused.Load()
 }
+
+func TestASlowNetworkAfterAFloodKeepsNobodyFromAnIdleMachine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, echo)
+		var throttled atomic.Bool
+		var idleEach, idle, all atomic.Uint64
+		r.config.Throttle = storeThrottling(&throttled)
+		r.readCores = func() cores.Ticks { return cores.Ticks{Idle: idle.Add(idleEach.Load()), All: all.Add(10)} }
+		r.shakeHands(time.Second, 0)
+		for _, ticks := range []uint64{0, 3, 8} {
+			idleEach.Store(ticks)
+			if r.shakeHands(time.Second, 300*time.Millisecond); throttled.Load() != (ticks < 8) {
+				t.Errorf("with cores that are idle for %d ticks in 10, throttling is %t", ticks, throttled.Load())
+			}
+		}
+		time.Sleep(time.Minute)
+	})
+}

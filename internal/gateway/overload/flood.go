@@ -13,6 +13,8 @@ const (
 	// A late handshake puts the port in debt by its lateness over lateAtOnce, and time pays that off. So it lets in about
 	// that many at a time. Each halvingDebt halves the share that it answers, which is under a hundredth at mostDebt.
 	lateAtOnce, halvingDebt, mostDebt = 3, 200 * time.Millisecond, 1400 * time.Millisecond
+	// One adds at most mostOwed, so that a hundred a second get in. The lateness may have a cause that ignoring more would not cure.
+	mostOwed = 10 * time.Millisecond
 
 	// floodEchoes is for how long a stock client repeats a handshake that was ignored.
 	floodEchoes = 30 * time.Second
@@ -46,6 +48,9 @@ type flood struct {
 
 // NoteIdleConnections is told how many connections have had no request for a good while.
 func (g *Gate) NoteIdleConnections(n int) { g.flood.spare = n >= spareConnections }
+
+// NoteAmpleCPU is told that the cores are too idle for a flood to be what delays the handshakes.
+func (g *Gate) NoteAmpleCPU() { g.flood.paidAt = 0 }
 
 // Flooded reports whether the gate wants NoteIdleConnections.
 func (g *Gate) Flooded(now clock.Time) bool { return now < g.flood.echoesUntil }
@@ -102,7 +107,7 @@ func (f *flood) resume(now clock.Time) {
 
 // owe takes a late handshake. A short queue costs nothing, or clients that keep no connections would be kept out of a busy machine.
 func (f *flood) owe(now clock.Time, late time.Duration) {
-	f.paidAt = min(max(f.paidAt, now).Add(max(late-tightQueue, 0)/lateAtOnce), now.Add(mostDebt))
+	f.paidAt = min(max(f.paidAt, now).Add(min(max(late-tightQueue, 0)/lateAtOnce, mostOwed)), now.Add(mostDebt))
 }
 
 // answers is the share of handshakes that the machine can pay for. It moves in steps, since each change costs the port a new filter.

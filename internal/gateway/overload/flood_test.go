@@ -94,3 +94,17 @@ func TestAMachineThatNoLongerCarriesItsLoadTriesOnlyOnce(t *testing.T) {
 		t.Errorf("%d started while it was behind", started)
 	}
 }
+
+// Their lateness may be that of a host which is short of CPU, or of the clients themselves.
+func TestFewHandshakesAreNotIgnoredMoreForBeingLate(t *testing.T) {
+	d := flooded()
+	var verdict Verdict
+	for range 250 {
+		d.now = d.now.Add(20 * time.Millisecond)
+		d.gate.NoteHandshake(d.now, 300*time.Millisecond)
+		verdict = d.gate.Review(d.now, true)
+	}
+	if verdict.Ignored > 1-tightAnswers {
+		t.Errorf("with 50 a second getting in, it ignores %.3f of them", verdict.Ignored)
+	}
+}

@@ -195,7 +195,7 @@ func (g *Gate) Review(now clock.Time, saturated bool) Verdict {
 	switch {
 	case g.tight && now < g.echoesUntil || crowded:
 		answers = min(g.flood.answers(now), tightAnswers)
-	case g.Flooded(now): // Idle cores do not show that the dials have ended, since ignoring one costs little.
+	case g.Flooded(now): // A little idle time does not show that the dials have ended, since ignoring one costs little.
 		answers = g.flood.answers(now)
 	}
 	return Verdict{Pause: dialling && !stands && !overloaded, Throttle: answers < 1, Ignored: 1 - answers}
