@@ -108,3 +108,19 @@ func TestFewHandshakesAreNotIgnoredMoreForBeingLate(t *testing.T) {
 		t.Errorf("with 50 a second getting in, it ignores %.3f of them", verdict.Ignored)
 	}
 }
+
+// A node that is short of CPU accepts many at once, and their lateness has risen and fallen meanwhile.
+func TestHandshakesThatAreAcceptedInBatchesHideNoStorm(t *testing.T) {
+	d := door{now: origin}
+	d.run(time.Second, 0, time.Second)
+	for range 6 {
+		for _, late := range []time.Duration{40, 20, 50, 20, 50, 20} {
+			d.gate.NoteHandshake(d.now, late*time.Millisecond)
+		}
+		d.gate.Review(d.now, true)
+		d.now = d.now.Add(10 * time.Millisecond)
+	}
+	if !d.gate.Hurried(d.now) {
+		t.Error("the gateway is in no hurry")
+	}
+}

@@ -20,6 +20,8 @@ const (
 	jitterRise, jitterFall = 40 * time.Millisecond, 10 * time.Millisecond
 	// One that was overtaken adds up to jitterStep, so that a single stray packet hides no storm.
 	jitterStep = 15 * time.Millisecond
+	// Connections that are accepted within acceptedApart may have waited for that, so their order in time is not known.
+	acceptedApart = 500 * time.Microsecond
 	// It has caught up at the first prompt one, or when none has come for leastQuiet. That grows to mostQuiet in an overload, or after a longRun.
 	leastQuiet, mostQuiet, longRun = 20 * time.Millisecond, 500 * time.Millisecond, 24
 	// A backlog that has lasted standingBacklog, though no request was started, is not the wake of a burst or a stall.
@@ -125,7 +127,7 @@ func (g *Gate) NoteHandshake(now clock.Time, late time.Duration) {
 // that the one before it has overtaken, which cannot happen in the machine's own queue.
 func (g *Gate) learnJitter(now clock.Time, late time.Duration) {
 	gap := now.Sub(g.handshakeAt)
-	// Connections that are accepted together seem to overtake each other in a growing queue, so the lateness must have fallen too.
+	// A queue that grows suddenly can look the same, so the lateness must have fallen just before.
 	overtaken, fell := late-g.lastLate-gap, g.lastFall > lateHandshake
 	g.handshakeAt, g.lastLate, g.lastFall = now, late, g.lastLate-late
 	if g.tight {
@@ -135,7 +137,7 @@ func (g *Gate) learnJitter(now clock.Time, late time.Duration) {
 	if late > lateHandshake+g.jitter {
 		g.jitter += min(gap, leastQuiet) / (time.Second / jitterRise)
 	}
-	if fell && overtaken > lateHandshake+g.jitter {
+	if fell && gap >= acceptedApart && overtaken > lateHandshake+g.jitter {
 		g.jitter, g.lateInARow = min(overtaken, g.jitter+jitterStep), 0
 	}
 }
