@@ -13,7 +13,7 @@ import (
 func deployOver(t *testing.T, binary, before, after string) (*cluster, error) {
 	c := startCluster(t, 1, 3, shortLease)
 	good, bad := judged(before), judged(after)
-	bad.Release.Program.Settings = []string{"m.key", "m.mode", "m." + answers500, "m.peers.host"}
+	bad.Release.Program.Settings = []string{"m.key", "m.mode", "m." + answers500, "m.peers.host", "m.link.key", "m.link." + answers500}
 	good.Release.Program.Settings = append([]string{"m.banner", "m.peers.port"}, bad.Release.Program.Settings...)
 	c.deploy("b1", good)
 	c.deploy("b2", good)
@@ -39,11 +39,12 @@ func rotateBadly(t *testing.T, binary, before, after string) (settings, told str
 func TestAnAutomaticRollbackPutsBackNoMoreSettingsThanItMust(t *testing.T) {
 	const badFlag = "m.'" + answers500 + "' = true"
 	for name, release := range map[string]struct{ binary, before, after, back string }{
-		"a setting is removed":              {brokenBinary, "m.banner = 'hello'", "", "hello"},
-		"a list cannot be matched":          {brokenBinary, "m.peers = [{host = 'a', port = 1}]", "m.peers = [{host = 'a'}, {host = 'b'}]", "port"},
-		"an added text is the fault":        {"b3", "", "m.mode = '" + answers500 + "'", ""},
-		"a flag is the fault":               {"b2", "", badFlag, ""},
-		"a flag is the fault of two builds": {"b3", "", badFlag, ""},
+		"a setting is removed":                    {brokenBinary, "m.banner = 'hello'", "", "hello"},
+		"a list cannot be matched":                {brokenBinary, "m.peers = [{host = 'a', port = 1}]", "m.peers = [{host = 'a'}, {host = 'b'}]", "port"},
+		"an added text is the fault":              {"b3", "", "m.mode = '" + answers500 + "'", ""},
+		"a flag beside a nested key is the fault": {"b2", "m.link = {key = 'old'}", "m.link = {key = 'new', '" + answers500 + "' = true}", "new"},
+		"a flag is the fault":                     {"b2", "", badFlag, ""},
+		"a flag is the fault of two builds":       {"b3", "", badFlag, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T) {

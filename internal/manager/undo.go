@@ -52,15 +52,21 @@ func undoesWithKeptSettings(state *rollout.State, r rollout.Rollout) bool {
 
 // stepBack returns the settings to try once the earlier binary has failed with those of tried.
 func stepBack(serving, tried, earlier *control.Release, rejected []string) ([]byte, error) {
-	texts, others := admin.DifferingByText(tried.Config, earlier.Config, earlier.Program.Settings)
-	withdrawn := admin.Withdrawn(serving, earlier.Config, earlier.Program.Settings)
-	added := slices.DeleteFunc(texts, func(name string) bool { return slices.Contains(withdrawn, name) })
-	for _, names := range [][]string{rejected, others, added} {
-		if len(names) > 0 {
-			return admin.PutBack(tried.Config, earlier.Config, names)
-		}
+	safe, err := admin.WithoutWithdrawn(serving, tried.Config, earlier.Config)
+	if err != nil {
+		return nil, err
 	}
-	return earlier.Config, nil
+	texts, others := admin.DifferingByText(tried.Config, safe, earlier.Program.Settings)
+	if rejected != nil {
+		texts, others = nil, slices.DeleteFunc(append(texts, others...), func(name string) bool { return !slices.Contains(rejected, name) })
+	}
+	switch {
+	case len(others) > 0:
+		return admin.PutBack(tried.Config, safe, others)
+	case len(texts) > 0:
+		return safe, nil
+	}
+	return earlier.Config, nil // queueUndo names the texts that this would bring back.
 }
 
 // queueUndo queues a rollback of the version that serves, which is judged as the last rollout was if it keeps any setting.
@@ -120,7 +126,7 @@ func revivals(state *rollout.State) []notice.Notice {
 		return nil
 	}
 	return []notice.Notice{{Subject: notice.Subject{Kind: "settings_put_back"}, Since: since, Text: fmt.Sprintf(
-		"An automatic rollback has taken out what a deploy added to %s. If that kept anyone out, deploy it again.", strings.Join(names, ", "))}}
+		"An automatic rollback has undone some of a deploy's changes to %s. If those kept anyone out, deploy them again.", strings.Join(names, ", "))}}
 }
 
 // undoRequest has no AllowBreaking, so Submit refuses a build that could not read what the bad one writes.

@@ -110,7 +110,7 @@ func (k known) keepsTexts(then, now any) bool {
 		table, _ := now.(map[string]any)
 		for key, inner := range then {
 			other, has := table[spelling(table, key, k)]
-			if isMap := len(k) == 0 || k["*"] != nil; isMap && !has || !k.child(key).keepsTexts(inner, other) {
+			if k.isMap() && !has || !k.child(key).keepsTexts(inner, other) {
 				return false
 			}
 		}
@@ -119,3 +119,36 @@ func (k known) keepsTexts(then, now any) bool {
 	}
 	return true
 }
+
+// WithoutWithdrawn returns the earlier file, but with the later one's values wherever a text would return. A list is taken whole from one of them.
+func WithoutWithdrawn(serving *control.Release, later, earlier []byte) ([]byte, error) {
+	k, then, now := knownTo(serving), parse(earlier), parse(later)
+	if k.keepsTexts(then, now) {
+		return earlier, nil
+	}
+	return spell(k.withoutWithdrawn(then, now), now, later, earlier)
+}
+
+func (k known) withoutWithdrawn(then, now map[string]any) map[string]any {
+	merged := map[string]any{}
+	if k.isMap() {
+		maps.Copy(merged, now) // A new entry may be what has replaced an old one.
+	}
+	for key, old := range then {
+		value, has := now[spelling(now, key, k)]
+		oldTable, nested := old.(map[string]any)
+		switch table, _ := value.(map[string]any); {
+		case k.isMap() && !has:
+		case k.child(key).keepsTexts(old, value):
+			merged[key] = old
+		case nested && table != nil:
+			merged[key] = k.child(key).withoutWithdrawn(oldTable, table)
+		case has:
+			merged[key] = value
+		}
+	}
+	return merged
+}
+
+// isMap reports whether a table here has the program's own data for its keys.
+func (k known) isMap() bool { return len(k) == 0 || k["*"] != nil }
