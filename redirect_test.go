@@ -55,3 +55,23 @@ func TestWorkBeforeAPermanentRedirectIsNotRepeatedAtTheOtherHost(t *testing.T) {
 		})
 	}
 }
+
+func TestWorkAfterAPermanentRedirectToTheSamePathIsRefused(t *testing.T) {
+	notes := state.NewTable[int]("redirect-notes")
+	detached := make(chan context.Context, 1)
+	front := placewell.Define("front", placewell.New[empty], placewell.Route("/", func(_ *empty, w http.ResponseWriter, r *http.Request) {
+		detached <- context.WithoutCancel(r.Context())
+		http.Redirect(w, r, "http://b.example/same", http.StatusPermanentRedirect)
+	}))
+	p := placewelltest.Start(t, placewelltest.Together, placewelltest.Config{Modules: []placewell.Module{front}})
+	for path, refused := range map[string]bool{"/same": true, "/other": false} {
+		request := must.Get(http.NewRequest(http.MethodPut, p.URL+path, nil))
+		request.Header.Set("Idempotency-Key", path)
+		response, err := http.DefaultTransport.RoundTrip(request)
+		must.Pass(t, err)
+		response.Body.Close()
+		if err := notes.Put(<-detached, path, 1); placewell.Retryable(err) != refused {
+			t.Errorf("a write after the redirect of %s gave %v", path, err)
+		}
+	}
+}

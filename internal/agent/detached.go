@@ -82,6 +82,11 @@ func (r *request) admitStep(ctx context.Context) error {
 	if isRuntimes(trace) {
 		return nil
 	}
+	if r.exchange != nil {
+		if err := r.exchange.ActDetached(); err != nil {
+			return err
+		}
+	}
 	d, module := &r.workload.detached, frameOf(ctx).at.Node.Module
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -20,7 +20,7 @@ import (
 // A request with the method and URL of an earlier hop is that hop's retry, whatever its
 // host, headers and body. Any other may claim the next record only if the last redirect
 // leads to it. No header takes part in either decision, so none can turn a retry into a
-// new run. The one exception is in mayMove. A later hop may have other credentials, since a redirect may set a cookie.
+// new run. The one exception is in relay.MayMove. A later hop may have other credentials, since a redirect may set a cookie.
 // The program authenticates it, and its record is replayed only to those credentials.
 
 // maxHops bounds a chain. Go follows 10 redirects, browsers 20 and curl 50.
@@ -135,7 +135,7 @@ func (id *identity) links(encoded []byte) []ledger.Digest {
 	if answer.Status != http.StatusTemporaryRedirect && answer.Status != http.StatusPermanentRedirect {
 		all = append(all, id.linkTo(method, target, noBody), id.linkTo(http.MethodGet, target, noBody))
 	}
-	if host := hostName(to.Host); mayMove(method) && answer.OnlyMoved() && host != hostName(id.r.Host) && host != "" {
+	if host := hostName(to.Host); relay.MayMove(method) && answer.OnlyMoved() && host != hostName(id.r.Host) && host != "" {
 		all = append(all, id.linkAt(host, target))
 	}
 	if method != http.MethodGet {
@@ -154,13 +154,9 @@ func (id *identity) follows(redirect ledger.Verdict) bool {
 	return redirect.HasLink(id.linkTo(id.r.Method, targetOf(id.r.URL), id.sum)) || redirect.HasLink(id.linkTo(id.r.Method, anyTarget, id.sum))
 }
 
-// mayMove reports whether a request may follow a redirect to its own path at another host. Its retry
-// might go to that host too, so only a method that HTTP defines as safe to repeat may.
-func mayMove(method string) bool { return method == http.MethodPut || method == http.MethodDelete }
-
 // movedHere reports whether a stored redirect sent this request from another host to its own.
 func (id *identity) movedHere(redirect ledger.Verdict) bool {
-	return redirect.Redirected() && mayMove(id.r.Method) && redirect.HasLink(id.linkAt(hostName(id.r.Host), targetOf(id.r.URL)))
+	return redirect.Redirected() && relay.MayMove(id.r.Method) && redirect.HasLink(id.linkAt(hostName(id.r.Host), targetOf(id.r.URL)))
 }
 
 // linkAt stands for this request's method and body at a host and target.

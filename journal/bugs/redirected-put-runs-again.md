@@ -4,6 +4,7 @@
 - **How it showed:** A handler did its work, and then redirected a `PUT` or `DELETE` to its own path at another host. It ran once more there. `curl -L -X PUT` repeats its method even after 303.
 - **Cause:** The gateway took every such redirect for one [to the canonical host](keyed-delete-loops-at-301.md), whose second run is the first to do any work.
 - **Fix:** The second run needs two things. The program must say, by 301 or 308, that the first host does not serve the URL. And its process must have seen no write, and no call that could hide one. It reports those in a trailer of the redirect, which the gateway drops.
+- **A hole in the first fix:** A model testing it left the write to a detached goroutine, and 20 of 20 keys charged twice. A write or call that begins after such a redirect is now refused. `TestWorkAfterAPermanentRedirectToTheSamePathIsRefused` was seen to fail without that, and passed 20 times under load.
 - **Cost:** A keyed request can no longer follow a 302 or 307 that changes only the host, nor a 301 or 308 that comes after a remote call. A program that was built with v0.7.0 sends no trailer, so only its status counts.
 - **Tests:** `TestAKeyedPutRunsOnceAcrossHosts` and `TestWorkBeforeAPermanentRedirectIsNotRepeatedAtTheOtherHost`. Both were seen to fail without the fix, and passed 20 times under load.
 

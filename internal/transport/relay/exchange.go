@@ -60,7 +60,7 @@ type Exchange struct {
 	body            *body // nil unless it is streamed
 	header          http.Header
 	streaming       atomic.Bool
-	acted           atomic.Bool
+	effects         atomic.Int32
 	tunnel          *tunnel
 
 	// The handler's context ends once interrupted is set and inputOpen is not. So, as under
@@ -210,7 +210,7 @@ func (x *Exchange) finish(result Result, reply []byte) []byte {
 
 // addOwn adds the trailers that are for the gateway to the handler's, which may be nil.
 func (x *Exchange) addOwn(trailer http.Header) http.Header {
-	acted := isPermanentRedirect(x.status) && x.acted.Load()
+	acted := isPermanentRedirect(x.status) && x.actedBeforeMoving()
 	if trailer == nil && (acted || x.Took > 0) {
 		trailer = http.Header{}
 	}

@@ -1,12 +1,46 @@
 package relay
 
-import "net/http"
+import (
+	"net/http"
+
+	"github.com/placewell/placewell/internal/base/outcome"
+)
+
+// The states of Exchange.effects, which leaves the first at most once.
+const (
+	hasNotActed = iota
+	hasActed
+	movedAway // Its answer lets it run at another host.
+)
+
+var errMovedAway = outcome.Refused("the request was redirected to its own path and may run there, so it can do nothing more here")
 
 // actedTrailer tells the gateway that the handler of a permanent redirect may have had an effect.
 const actedTrailer = "Placewell-Acted"
 
 // NoteActed records that the request has begun a write, or a call whose writes this process cannot see. Any goroutine may call it.
-func (x *Exchange) NoteActed() { x.acted.Store(true) }
+func (x *Exchange) NoteActed() { x.effects.CompareAndSwap(hasNotActed, hasActed) }
+
+// ActDetached is NoteActed for work that may begin after the answer. It returns a refusal, or nil.
+func (x *Exchange) ActDetached() error {
+	if x.NoteActed(); x.effects.Load() == movedAway {
+		return errMovedAway
+	}
+	return nil
+}
+
+// actedBeforeMoving is called as a permanent redirect ends.
+func (x *Exchange) actedBeforeMoving() bool {
+	r := &x.request
+	if to, err := r.url.Parse(x.header.Get("Location")); err == nil && to.Path == r.url.Path && r.token != "" && MayMove(r.Method) {
+		x.effects.CompareAndSwap(hasNotActed, movedAway)
+	}
+	return x.effects.Load() == hasActed
+}
+
+// MayMove reports whether a keyed request may follow a redirect to its own path at another host. Its retry
+// might go to that host too, so only a method that HTTP defines as safe to repeat may.
+func MayMove(method string) bool { return method == http.MethodPut || method == http.MethodDelete }
 
 // OnlyMoved reports whether an answer says that its URL is served elsewhere, and its handler is not known to have done
 // anything else. Any other redirect may follow the work, as a 303 does, and some clients repeat their method after each.
