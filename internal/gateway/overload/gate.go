@@ -130,6 +130,9 @@ func (g *Gate) learnJitter(now clock.Time, late time.Duration) {
 	// A queue that grows suddenly can look the same, so the lateness must have fallen just before.
 	overtaken, fell := late-g.lastLate-gap, g.lastFall > lateHandshake
 	g.handshakeAt, g.lastLate, g.lastFall = now, late, g.lastLate-late
+	if gap < acceptedApart {
+		fell, g.lastFall = false, 0
+	}
 	if g.tight {
 		return
 	}
@@ -137,7 +140,7 @@ func (g *Gate) learnJitter(now clock.Time, late time.Duration) {
 	if late > lateHandshake+g.jitter {
 		g.jitter += min(gap, leastQuiet) / (time.Second / jitterRise)
 	}
-	if fell && gap >= acceptedApart && overtaken > lateHandshake+g.jitter {
+	if fell && overtaken > lateHandshake+g.jitter {
 		g.jitter, g.lateInARow = min(overtaken, g.jitter+jitterStep), 0
 	}
 }
