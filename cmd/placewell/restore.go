@@ -64,6 +64,9 @@ func (o operator) restoreArchive(ctx context.Context, order restore.Store) (err 
 	order.Say = func(step string) { fmt.Fprintln(o.out, step) }
 	return o.restoreStore(ctx, func(store *kv.Client) error {
 		order.Client = store
+		if err := order.From.Outlive(ctx, o.Home().Cluster().ID); err != nil {
+			return err
+		}
 		return order.Run(ctx)
 	})
 }
@@ -99,6 +102,13 @@ func restoreTableCommand() *cobra.Command {
 			return fmt.Errorf("the program uses the table %s; give --as a name of its own", *as)
 		}
 		store, err := o.store(ctx)
+		if err != nil {
+			return err
+		}
+		opened, _, err := openArchive(o.args[1])
+		if err == nil {
+			err = opened.Outlive(ctx, o.Home().Cluster().ID)
+		}
 		if err != nil {
 			return err
 		}

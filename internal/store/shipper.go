@@ -238,6 +238,9 @@ func (s *shipper) shipLog(ctx context.Context) error {
 		return errHeld
 	}
 	settings := in.Settings
+	if in.Backup = noted; err == nil {
+		err = s.tenant.Renew(ctx, s.archive, in, s.managers, s.backups.plan.repeats.Load)
+	}
 	if err == nil {
 		err = s.noteRemovals(ctx, settings.Map, end.Instant)
 	}

@@ -119,14 +119,10 @@ func (s *shipper) hasEndOf(ctx context.Context, chain *archive.Chain) (bool, err
 
 // checkTarget fails unless the target is still the store's, and still the one that took the last segment.
 func (s *shipper) checkTarget(ctx context.Context, chain string) error {
-	err := s.checkClaim(ctx)
-	if err == nil {
-		err = s.tenant.Renew(ctx, s.archive, chain, s.managers, s.backups.plan.repeats.Load)
-	}
-	if err != nil || s.last == (archive.Segment{}) {
+	if err := s.checkClaim(ctx); err != nil || s.last == (archive.Segment{}) {
 		return err
 	}
-	err = s.archive.CheckHas(ctx, chain, s.last)
+	err := s.archive.CheckHas(ctx, chain, s.last)
 	if errors.Is(err, archive.ErrDamaged) {
 		return errChainLost
 	}

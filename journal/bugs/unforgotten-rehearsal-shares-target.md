@@ -15,6 +15,6 @@
   `TestATwinOfTheStoreLeavesTheBackupToTheOriginal`, `TestACopyOfTheClusterThatKeepsItsStoresNumberHidesNoInstant` and those of `archive.Tenant`.
 - **What failed:** Restored managers first shipped nothing until a new `backup start`. That left a real recovery with no backup, and a second loss took 200
   of 200 records. Judging by whose instants go further was rejected on paper, since a lost shard's clock may have been ahead.
-- **What is no rehearsal:** If the real cluster is lost for good before it sees the copy's turn, then the copy is a restore in place of a lost cluster, and keeps the target.
+- **What is no rehearsal:** If the real managers and store are both lost before it sees the copy's turn, then the copy is a restore in place of a lost cluster, and keeps the target.
 - **On real processes:** With the real cluster paused while a twin in another network namespace was restored and written to, a later restore had only the real records.
   That run showed that the doubt about a restored plan hid a shard's own problem in `status`. `TestADoubtedPlanHidesNoFailureOfTheBackup` covers that.

@@ -5,6 +5,8 @@
 //
 //	placewell                              the format, and the cluster and store that write here
 //	clusters/TURN-ID-ROLE                  a cluster under whose managers the store has written here
+//	clusters/chain-PLACE-GENERATION-CHAIN  the order in which a shard's chains began
+//	clusters/copy-CHAIN                    a chain that a copy of the cluster wrote
 //	CHAIN/files/HASH-INSTANT               a file of the shard's database, which bases share
 //	CHAIN/bases/INDEX-INSTANT              a base: the names and objects of all its files at one moment
 //	CHAIN/log/AFTER-LAST-INSTANT-STATE     a segment: the commands in some entries of the log

@@ -53,7 +53,7 @@ func (a *Archive) Catalog(ctx context.Context, shards string) (Catalog, error) {
 	if err != nil {
 		return nil, err
 	}
-	turns, err := a.turns(ctx)
+	turns, err := a.list(ctx, turnsFolder, "")
 	if err != nil {
 		return nil, err
 	}
@@ -65,7 +65,7 @@ func (a *Archive) Catalog(ctx context.Context, shards string) (Catalog, error) {
 	var catalog Catalog
 	for folder, names := range folders {
 		c := &Chain{Name: folder}
-		if scans(folder, chainForm, &c.Shard, &c.Store, new(uint64), new(uint64)) && !turns.disowned(ClusterOf(folder)) {
+		if scans(folder, chainForm, &c.Shard, &c.Store, new(uint64), new(uint64)) && !isCopy(turns, folder) {
 			c.Shard--
 			c.add(names)
 			catalog = append(catalog, c)

@@ -4,10 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
+	"strings"
 	"sync/atomic"
 
+	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -45,15 +46,14 @@ func (t turn) name() string { return fmt.Sprintf(turnForm, t.number, t.cluster, 
 
 type turns []turn
 
-func (a *Archive) turns(ctx context.Context) (all turns, _ error) {
-	names, err := a.list(ctx, turnsFolder, "")
+func turnsIn(names []string) (all turns) {
 	for _, name := range names {
 		var t turn
 		if scans(name, turnForm, &t.number, &t.cluster, &t.role) {
 			all = append(all, t)
 		}
 	}
-	return all, err
+	return all
 }
 
 // first returns the number of a cluster's earliest turn. The chains of an earlier release took none, and come before all.
@@ -86,21 +86,44 @@ func (all turns) of(chain string, managers pki.Cluster) turn {
 	return turn{number, managers.ID, holder}
 }
 
-// Copies names the objects that each keep the chains of a copy of the cluster out of the catalog.
-func (a *Archive) Copies(ctx context.Context) (names []string, _ error) {
-	all, err := a.turns(ctx)
-	for _, t := range all {
-		if t.role == copied && all.disowned(t.cluster) {
-			names = append(names, t.name())
+// after returns the turns of other stores that follow one of a cluster's, and have not been marked.
+func (all turns) after(number, cluster uint64) (later turns) {
+	for _, other := range all {
+		first, _ := all.first(other.cluster)
+		shared := slices.ContainsFunc(all, func(t turn) bool { return t.number == first && t.cluster == cluster })
+		if other.number == first && first > number && !shared && !all.disowned(other.cluster) {
+			later = append(later, other)
 		}
 	}
-	return names, err
+	return later
+}
+
+func (all turns) hasHeir() bool {
+	return slices.ContainsFunc(all, func(t turn) bool { return t.role == heir })
+}
+
+func (all turns) marks() (names []string) {
+	for _, t := range all {
+		names = append(names, turn{t.number, t.cluster, copied}.name())
+	}
+	return names
+}
+
+// isCopy reports whether a chain is marked, given the names in turnsFolder.
+func isCopy(names []string, chain string) bool {
+	return turnsIn(names).disowned(ClusterOf(chain)) || slices.Contains(names, copyPrefix+chain)
+}
+
+// Copies names the objects that keep the chains of a copy of the cluster out of the catalog.
+func (a *Archive) Copies(ctx context.Context) ([]string, error) {
+	names, err := a.list(ctx, turnsFolder, "")
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.Contains(name, string(copied)) }), err
 }
 
 // A Tenant is one shard leader's right to write to a target. The zero value is ready for use.
 type Tenant struct {
-	// seen has, for each cluster of a later turn, the count of the plan's repeats when that was first listed.
-	seen      map[uint64]uint64
+	// seen has, for each mark that may be due, the count of the plan's repeats when its cause was first listed.
+	seen      map[string]uint64
 	renewals  int
 	contested atomic.Bool
 }
@@ -108,46 +131,45 @@ type Tenant struct {
 // MayPrune reports whether all that the target holds is this store's to delete. It may be called beside Renew.
 func (t *Tenant) MayPrune() bool { return !t.contested.Load() }
 
-// Renew must succeed before each round of shipping. Repeats counts how often the managers have given the plan.
+// Renew must succeed before each round of shipping, with the shard's present account. Repeats counts how often the managers have given the plan.
 // A chain that the target lacks must have been named under these managers.
-func (t *Tenant) Renew(ctx context.Context, a *Archive, chain string, managers pki.Cluster, repeats func() uint64) error {
+func (t *Tenant) Renew(ctx context.Context, a *Archive, in kv.Inspection, managers pki.Cluster, repeats func() uint64) error {
 	if managers.ID == 0 {
 		return nil // Managers of v0.7.0 have no identity.
 	}
-	all, err := a.turns(ctx)
+	names, err := a.list(ctx, turnsFolder, "")
 	if err != nil {
 		return err
 	}
-	own := all.of(chain, managers)
-	earliest, later := uint64(math.MaxUint64), turns(nil)
-	for _, other := range all {
-		first, _ := all.first(other.cluster)
-		if other.number == first && first > own.number && !all.disowned(other.cluster) && !slices.Contains(all, turn{first, own.cluster, own.role}) {
-			later = append(later, other)
-		}
-		earliest = min(earliest, other.number)
-	}
-	evicted := all.disowned(ClusterOf(chain)) || all.disowned(own.cluster) || slices.ContainsFunc(later, func(other turn) bool { return other.role == heir })
+	all := turnsIn(names)
+	own := all.of(in.Backup.Chain, managers)
+	later := all.after(own.number, own.cluster)
+	evicted := isCopy(names, in.Backup.Chain) || all.disowned(own.cluster) || later.hasHeir()
+	follows := slices.ContainsFunc(all, func(other turn) bool { return other.number < own.number })
 	t.renewals++
-	t.contested.Store(evicted || own.number > earliest && t.renewals <= acceptedAfter)
+	t.contested.Store(evicted || follows && t.renewals <= acceptedAfter)
 	if evicted {
 		return fmt.Errorf("%w, such as the one that a rehearsal was restored from; give `placewell backup start` an empty target", ErrSharedTarget)
+	}
+	rivals, err := a.rivalsOf(ctx, names, in)
+	if err != nil {
+		return err
 	}
 	if !slices.Contains(all, own) {
 		return a.putPacked(ctx, own.name(), nil)
 	}
-	return t.disown(ctx, a, later, repeats())
+	return t.mark(ctx, a, append(later.marks(), rivals...), repeats())
 }
 
-func (t *Tenant) disown(ctx context.Context, a *Archive, later turns, repeats uint64) (err error) {
+func (t *Tenant) mark(ctx context.Context, a *Archive, marks []string, repeats uint64) (err error) {
 	if t.seen == nil {
-		t.seen = map[uint64]uint64{}
+		t.seen = map[string]uint64{}
 	}
-	for _, other := range later {
-		if seen, known := t.seen[other.cluster]; !known {
-			t.seen[other.cluster] = repeats
+	for _, mark := range marks {
+		if seen, known := t.seen[mark]; !known {
+			t.seen[mark] = repeats
 		} else if repeats >= seen+outlivedAfter {
-			err = errors.Join(err, a.putPacked(ctx, turn{other.number, other.cluster, copied}.name(), nil))
+			err = errors.Join(err, a.putPacked(ctx, mark, nil))
 		}
 	}
 	return err

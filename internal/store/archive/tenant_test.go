@@ -12,9 +12,9 @@ import (
 // A writer is the leader of a store's only shard.
 type writer struct {
 	Tenant
-	chain    string
-	managers pki.Cluster
-	repeats  uint64
+	chain               string
+	managers            pki.Cluster
+	repeats, generation uint64
 }
 
 // writer returns one that has begun a chain, and taken its turn.
@@ -25,7 +25,8 @@ func (h history) writer(managers pki.Cluster) *writer {
 }
 
 func (w *writer) renew(h history) error {
-	return w.Renew(h.t.Context(), h.Archive, w.chain, w.managers, func() uint64 { return w.repeats })
+	in := kv.Inspection{Settings: kv.Settings{Map: new(kv.Map), Generation: w.generation}, Backup: kv.BackupProgress{Chain: w.chain}}
+	return w.Renew(h.t.Context(), h.Archive, in, w.managers, func() uint64 { return w.repeats })
 }
 
 func (w *writer) renewOften(h history, managersLive bool) {
@@ -72,7 +73,7 @@ func TestAShardWithoutManagersDisownsNoRestore(t *testing.T) {
 	stray, restored := h.writer(pki.Cluster{ID: 101}), h.writer(pki.Cluster{ID: 102})
 	stray.renewOften(h, false)
 	restored.renewOften(h, true)
-	if copies := must.Have(h.Copies(t.Context()))(t); copies != nil || !restored.MayPrune() {
+	if copies := must.Have(h.Copies(t.Context()))(t); len(copies) > 0 || !restored.MayPrune() {
 		t.Errorf("the target has %v; the restored store may prune: %v", copies, restored.MayPrune())
 	}
 }
@@ -83,4 +84,41 @@ func TestAnHeirTakesTheTargetFromAClusterThatRuns(t *testing.T) {
 	original, restored := h.writer(pki.Cluster{ID: 101}), h.writer(pki.Cluster{ID: 102, Heir: true})
 	original.wantEvicted(h)
 	restored.renewOften(h, true)
+}
+
+// fork returns a leader of the same cluster and shard that has begun another chain.
+func (w *writer) fork(h history, generation uint64) *writer {
+	other := &writer{chain: ChainName(kv.Settings{Map: new(kv.Map)}, 2, w.managers.ID), managers: w.managers, generation: generation}
+	other.renewOften(h, true)
+	return other
+}
+
+func TestAShardKeepsTheTargetFromItsOwnSnapshot(t *testing.T) {
+	t.Parallel()
+	h := inDirectory(t)
+	original := h.writer(pki.Cluster{ID: 101})
+	clone := original.fork(h, 0)
+	original.renewOften(h, true)
+	clone.wantEvicted(h)
+}
+
+func TestAShardThatIsResumedFromItsFormerDisksHidesNoHistory(t *testing.T) {
+	t.Parallel()
+	h := inDirectory(t)
+	original := h.writer(pki.Cluster{ID: 101})
+	original.fork(h, 3)
+	original.generation = 5
+	original.renewOften(h, true)
+	if copies := must.Have(h.Copies(t.Context()))(t); len(copies) > 0 {
+		t.Errorf("the target has %v", copies)
+	}
+}
+
+func TestManagersThatHaveLostTheirStoreStillOutliveARehearsal(t *testing.T) {
+	t.Parallel()
+	h := inDirectory(t)
+	h.writer(pki.Cluster{ID: 101})
+	rehearsal := h.writer(pki.Cluster{ID: 102})
+	must.Pass(t, errors.Join(h.Outlive(t.Context(), 102), h.Outlive(t.Context(), 103), rehearsal.renew(h), h.Outlive(t.Context(), 101)))
+	rehearsal.wantEvicted(h)
 }
