@@ -10,6 +10,7 @@ import (
 	"github.com/placewell/placewell/internal/manager/rollout"
 	"github.com/placewell/placewell/internal/manager/storekeeper"
 	"github.com/placewell/placewell/internal/replica"
+	"github.com/placewell/placewell/internal/replica/consensus"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
@@ -56,7 +57,7 @@ func (r *leaderState) finishRestore(state *rollout.State, shards *kv.Map, restor
 	}
 	// A group that is founded from a backup begins its epochs anew.
 	if epoch := replica.RecoveryEpoch(r.term); epoch != r.descent.Recovery.Epoch {
-		writes = append(writes, recoveryKey.Set(pki.Recovery{Epoch: epoch, Term: r.term}))
+		writes = append(writes, recoveryKey.Set(pki.Recovery{Epoch: epoch, Version: highest, Commanded: consensus.IsRecoveryTerm(r.term)}))
 	}
 	if restore.ForgetStores {
 		disowning, err := storekeeper.Disown(r.group.State(), shards, time.Since(r.Credential.Founded()))

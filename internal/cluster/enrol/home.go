@@ -216,7 +216,8 @@ func (h *Home) check(theirs pki.Cluster) error {
 	if HasMostOf(theirs.Managers, own.Managers) || successor || correctedFor(theirs.Managers, own.Listed, h.Listed()) {
 		return nil
 	}
-	return fmt.Errorf("the managers %s are %w, and have not taken the place of %s; to change to them, list them in the credential file, or delete %s and start again",
+	return fmt.Errorf("the managers %s are %w, and have not taken the place of %s; to change to them, empty them and restore them with --take-over, "+
+		"or change the credential file to list them, or delete %s and start again",
 		strings.Join(theirs.Managers, ","), ErrOtherCluster, strings.Join(own.Managers, ","), h.Path)
 }
 

@@ -70,6 +70,9 @@ func TestAnOutdatedListLeadsToNoOtherCluster(t *testing.T) {
 	must.Pass(t, h.Meet(pki.Cluster{ID: production.ID, Lineage: production.Lineage, Managers: elsewhere}, true))
 	h.NoteManagers(production.Managers)
 	wantRefusal(t, "a rehearsal at the addresses that the managers have left", h.Meet(rehearsal, true))
+	if err := h.Meet(pki.Cluster{ID: 3, Lineage: production.Lineage, Managers: elsewhere}, true); err == nil || !strings.Contains(err.Error(), "--take-over") {
+		t.Errorf("a restore there gave %v", err)
+	}
 }
 
 func TestManagersThatRanBesideAServersOwnNeverSucceedThem(t *testing.T) {
@@ -138,20 +141,23 @@ func TestManagersSignForAMemberOfTheirFormerCluster(t *testing.T) {
 
 func TestAMemberRefusesALeaderThatLacksARecovery(t *testing.T) {
 	t.Parallel()
-	after := func(epoch, term uint64) pki.Cluster {
+	after := func(epoch, version uint64, commanded bool) pki.Cluster {
 		c := production
-		c.Recovery = pki.Recovery{Epoch: epoch, Term: term}
+		c.Recovery = pki.Recovery{Epoch: epoch, Version: version, Commanded: commanded}
 		return c
 	}
 	dir, follower := t.TempDir(), pki.Cluster{ID: production.ID, Managers: production.Managers}
 	h := openHome(t, dir, production.Managers)
-	must.Pass(t, errors.Join(h.Hear(production), h.Hear(after(1, 10)), h.Admit(pki.Manager, follower), h.Admit(pki.Node, production)))
+	must.Pass(t, errors.Join(h.Hear(production), h.Hear(after(1, 10, true)), h.Admit(pki.Manager, follower), h.Admit(pki.Node, production)))
 	h = openHome(t, dir, production.Managers)
 	wantRefusal(t, "its poll", h.Hear(production))
 	wantRefusal(t, "its connection", h.Admit(pki.Manager, production))
 	wantRefusal(t, "its answer", h.Meet(production, true))
-	wantRefusal(t, "one that has only caught the recovery's term", h.Meet(after(1, 12), true))
-	must.Pass(t, h.Meet(after(2, 20), true))
+	wantRefusal(t, "one that has only caught the recovery's term", h.Meet(after(1, 12, false), true))
+	must.Pass(t, h.Meet(after(2, 20, false), true))
+	must.Pass(t, h.Meet(after(1, 30, true), true)) // from a survivor that missed both
+	wantRefusal(t, "the first recovery's", h.Meet(after(1, 10, true), true))
+	wantRefusal(t, "the second recovery's", h.Meet(after(2, 20, false), true))
 }
 
 func TestAFileMayBeCorrectedWithHostNames(t *testing.T) {

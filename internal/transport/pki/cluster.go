@@ -23,15 +23,18 @@ type Cluster struct {
 }
 
 // A Recovery is a point at which an operator let the managers go on without some of their disks.
-// Epoch counts those, and Term is that of the leader that logged it.
 type Recovery struct {
+	// Epoch counts those in the managers' log, which may have missed some.
 	Epoch uint64 `json:"epoch"`
-	Term  uint64 `json:"term"`
+	// Version is the number above which versions went on. It follows both the date and the log.
+	Version uint64 `json:"version"`
+	// Commanded is false if the leader that logged it was not the one whom the command elected, and so may only have heard of the epoch.
+	Commanded bool `json:"commanded"`
 }
 
 // Follows reports whether r is the given recovery, or a later one.
 func (r Recovery) Follows(known Recovery) bool {
-	return known.Epoch == 0 || r == known || r.Epoch > known.Epoch
+	return known.Epoch == 0 || r == known || r.Version > known.Version && (r.Commanded || r.Epoch > known.Epoch)
 }
 
 // A Membership is a credential holder's tie to one Cluster.
