@@ -16,3 +16,8 @@
 - **Test:** `TestMembersRefuseManagersFromBeforeARecovery` and `TestAMemberRefusesALeaderThatLacksARecovery` cover the managers. `TestAShardWithOldDisksNeverServes` covers the reminder, and not this way of coming by old rows.
 
 `TestAWitnessThatARecoveryLeftOutHonoursNoToken` shows what stays open, as an expected failure.
+
+**A fix left to try.** A model that reviewed this argument noted that it holds only for the managers alone. `recover` could record itself on a majority of one shard before its cut, and a group
+that relies on a token could ask that majority before it grants leases. It has not been built.
+
+**Also seen, and open.** When the old pair met the recovered third manager on real processes, nothing committed, and the advised `recover` timed out.

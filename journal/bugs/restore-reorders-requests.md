@@ -19,3 +19,6 @@ Both shards see the same messages at the same readings of their clocks, so they 
 The managers or the target could pass the time on, but a shard may be cut off from those too, and must still serve. That would narrow the case, and was not built.
 
 **Test.** `TestShardsDateCommitsByTheClockThatIsFurthestAhead`. `TestShardsThatAreCutApartOrderTheirCommits` is an expected failure.
+
+**A fix left to try.** A model that reviewed this argument refuted it on paper. Every write comes from a node that holds a lease, so the lease could carry the managers'
+time, and each write could carry that to its shard. It has not been built.
