@@ -65,6 +65,7 @@ func TestAKeyStaysRotatedWhenAnotherTextIsTheFault(t *testing.T) {
 		"the earlier binary rejects it":   {brokenBinary, "m.key = 'leaked'", "m.key = '" + needsBroken + "'"},
 		"it was removed from a list":      {"b2", "m.key = ['a', 'leaked']", "m.key = ['a', '" + answers500 + "']"},
 		"another item has the same text":  {"b2", "m.key = [{user = 'a', role = 'admin'}]", "m.key = [{user = 'a', role = '" + answers500 + "'}, {user = 'b', role = 'admin'}]"},
+		"a narrower item is left":         {"b2", "m.key = [{user = 'a', at = 'x'}, {user = 'a'}]", "m.key = [{user = 'a', at = 'x'}, {user = '" + answers500 + "'}]"},
 		"it was the key of a map":         {"b2", "m.key = {leaked = 1}", "m.key = {'" + answers500 + "' = 1}"},
 		"its item can be matched no more": {brokenBinary, "m.peers = [{host = 'leaked', port = 1}]", "m.peers = [{host = 'new'}]"},
 	} {

@@ -82,7 +82,7 @@ func (r *leaderState) queueUndo(
 	if err != nil {
 		return nil, nil, err
 	}
-	if names := admin.Withdrawn(serving, a.release.Config, slices.Concat(serving.Program.Settings, a.release.Program.Settings)); names != nil {
+	if names := admin.Withdrawn(serving, &a.release); names != nil {
 		return nil, nil, fmt.Errorf("the earlier value of %.*s may be a key that you have revoked; if it is not, run `placewell rollback %d --with-settings`",
 			maxNote, strings.Join(names, ", "), target)
 	}

@@ -72,11 +72,13 @@ func Revived(serving, rollback *control.Release) []string {
 	})
 }
 
-// Withdrawn names the settings in which a file has a text that the serving one has since replaced or removed, as it would a leaked key.
+// Withdrawn names the settings in which a rollback has a text that the serving release has since replaced or removed, as it would a leaked key.
 // What the serving binary does not know does not count, since it had to be removed.
-func Withdrawn(serving *control.Release, file []byte, listed []string) (names []string) {
-	now := flatten(serving.Config, listed...)
-	for name, then := range flatten(file, listed...) {
+func Withdrawn(serving, rollback *control.Release) (names []string) {
+	listed := slices.Concat(serving.Program.Settings, rollback.Program.Settings)
+	shared, _ := knownTo(rollback).trimFile(serving.Config, keepEmptied) // What cannot be written counts as removed.
+	now := flatten(shared, listed...)
+	for name, then := range flatten(rollback.Config, listed...) {
 		module, setting, _ := strings.Cut(name, ".")
 		k := knownTo(serving).child(module)
 		if setting != "*" {
@@ -101,8 +103,12 @@ func (k known) keepsTexts(then, now any) bool {
 		return k.keepsTexts(then.value, setting.value)
 	case []any:
 		items, _ := now.([]any)
+		items = slices.Clone(items)
 		for _, item := range then {
-			if !k.keepsTexts(item, nil) && !slices.ContainsFunc(items, func(other any) bool { return k.keepsTexts(item, other) }) {
+			// Each needs a match of its own. One with a further text is another item, such as a narrower grant.
+			if i := slices.IndexFunc(items, func(other any) bool { return k.keepsTexts(item, other) && k.keepsTexts(other, item) }); i >= 0 {
+				items = slices.Delete(items, i, i+1)
+			} else if !k.keepsTexts(item, nil) {
 				return false
 			}
 		}
