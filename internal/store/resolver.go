@@ -87,7 +87,7 @@ func (s *server) runResolver(ctx context.Context) {
 func (s *server) unblock(ctx context.Context, key kv.Key, waiters []kv.Txn) []kv.Txn {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	aborted, _ := kv.Unblock(ctx, s.peers, key, waiters) // It is repeated for as long as anyone waits.
+	aborted, _ := s.lockWaits.deadlocks.Unblock(ctx, s.peers, key, waiters) // It is repeated for as long as anyone waits.
 	return aborted
 }
 

@@ -303,7 +303,7 @@ func (s subject) testShort(t *testing.T) {
 func (s subject) testDeadlock(t *testing.T) {
 	keys, older, younger := spread(t, ""), begin(t, s.Store), begin(t, s.Store)
 	younger.put("younger", keys[0])
-	if aborted := must.Have(kv.Unblock(t.Context(), s, keys[0], []kv.Txn{older.Txn, younger.Txn}))(t); len(aborted) > 0 {
+	if aborted := must.Have(new(kv.Deadlocks).Unblock(t.Context(), s, keys[0], []kv.Txn{older.Txn, younger.Txn}))(t); len(aborted) > 0 {
 		t.Fatal("a transaction was aborted for its wait for the lock that it holds")
 	}
 	waiting := behind(func() error { return older.tryPut(keys[0], "older") })

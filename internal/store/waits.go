@@ -30,8 +30,9 @@ const (
 // goes first. This is soft state: a job that waits has changed nothing.
 type lockWaits struct {
 	submit func(*job)
-	// unblock is kv.Unblock.
-	unblock func(ctx context.Context, key kv.Key, waiters []kv.Txn) (aborted []kv.Txn)
+	// unblock is that of deadlocks.
+	unblock   func(ctx context.Context, key kv.Key, waiters []kv.Txn) (aborted []kv.Txn)
+	deadlocks kv.Deadlocks
 
 	// reserved has each key's latest reservation, until that is used or long over. Only the loop of batches uses it.
 	reserved map[kv.Key]reservation

@@ -4,7 +4,7 @@
 
 **Cause.** No server sees the whole graph of waits. So a transaction is aborted if it waits, and an older one has waited for it. Every cycle has such a member, and so do some chains.
 
-**Open.** An exact rule was built, and taken back. Each waiter had its key noted in its pending row, and its server followed those notes and aborted only the youngest on a cycle.
+**A first attempt.** An exact rule was built, and taken back. Each waiter had its key noted in its pending row, and its server followed those notes and aborted only the youngest on a cycle.
 It passed the tests. But under contention fewer transactions committed, and some now failed at the limit of 3 s for a lock, which none had before. Presumably the old rule's aborts also break up long queues.
 
 These are commits in 8 s on two shards, with records locked in random order. The host was busy, so they are rough.
@@ -16,6 +16,19 @@ These are commits in 8 s on two shards, with records locked in random order. The
 | 64, 30, 3 | 412 | 133, 157 | 31, 22 |
 | 200, 100, 2 | 5,252 | 1,125, 1,273 | 46, 14 |
 
-The manual and the error give the real rule.
+**Fix.** The old rule now only names suspects. One is aborted if the noted waits lead from its key into a cycle, or over 64 keys. That alone also lost most commits where deadlocks are common.
+So for a second after a server has found a cycle, it aborts every suspect, as before.
 
-**Test.** `TestAChainOfWaitsIsNoDeadlock`, which is expected to fail.
+These are commits in 4 s of simulated time, on the store in memory, with 2 ms after each lock. Each is one run.
+
+| Clients, records, locks each | Old rule | Only into a cycle | With the second after one |
+| --- | --- | --- | --- |
+| 16, 8, 2 | 250 | 185 | 268 |
+| 64, 8, 2 | 114 | 55 | 71 |
+| 64, 30, 3 | 140 | 51 | 131 |
+| 100, 50, 2 | 1,548 | 371 | 1,399 |
+
+**Cost.** A pending row of format 4 may name a key. The first deadlock takes a few more trips to break. A chain is still broken just after a real deadlock, and at a shard of the older format.
+A note outlasts its wait, so the waits of reads and takes that are over can still look like a cycle.
+
+**Test.** `TestAChainOfWaitsIsNoDeadlock`, which was an expected failure, and `TestACycleOfWaitsIsBrokenAtOnce`. Both passed 20 runs with the race detector.

@@ -18,8 +18,8 @@ type Lock struct {
 	Txn  Txn
 	Key  Key
 	Fate Fate
-	// A deadlock has a transaction that waits, and that an older one waits for. So only such a one is aborted.
-	// In a question, Wounded says that an older transaction waits for Txn, and Waiting that Txn waits itself.
+	// In a question, Wounded says that an older transaction waits for Txn, and Waiting that Txn waits for Key.
+	// That aborts a wounded Txn, unless the question has the Fate Open and the shard's format can note the wait.
 	Wounded, Waiting bool
 }
 
@@ -32,7 +32,10 @@ const (
 	Open                // the transaction is pending
 	Apply               // it has committed
 	Drop                // it has aborted, or the lock has been resolved since it was seen
+	Suspect             // it is pending, wounded and waiting; only an answer has this
 )
+
+func (l Lock) hasEnded() bool { return l.Fate == Apply || l.Fate == Drop }
 
 // Ask sets the Fate of each lock whose deciding shard answers. That aborts a transaction that is overdue or deadlocked.
 func Ask(ctx context.Context, s Store, locks []Lock) error {
@@ -71,37 +74,9 @@ func Conclude(ctx context.Context, s Store, locks []Lock) error {
 // Clear asks about locks, as Ask does, and resolves those whose transactions have ended.
 func Clear(ctx context.Context, s Store, locks []Lock) error {
 	err := Ask(ctx, s, locks)
-	ended := slices.DeleteFunc(slices.Clone(locks), func(l Lock) bool { return l.Fate <= Open || l.Key.Space == TxnSpace })
+	ended := slices.DeleteFunc(slices.Clone(locks), func(l Lock) bool { return !l.hasEnded() || l.Waiting || l.Key.Space == TxnSpace })
 	_, resolveErr := Resolve(ctx, s, ended)
 	return cmp.Or(err, resolveErr)
-}
-
-// Unblock clears the locks on a key, and breaks any deadlock of the given transactions, which have waited long
-// for it. It returns those of them that are no longer pending.
-func Unblock(ctx context.Context, s Store, key Key, waiters []Txn) (aborted []Txn, _ error) {
-	answer, err := s.Step(ctx, Write{Key: key}, Step{Kind: StepLocks})
-	if err != nil {
-		return nil, err
-	}
-	in := field.Read(answer.Value)
-	// The waiters come first. One of them may have got the lock since, and must not be aborted for a wait that is over.
-	var locks []Lock
-	waiters = slices.DeleteFunc(waiters, func(t Txn) bool { return t.ID == 0 })
-	for _, t := range waiters {
-		locks = append(locks, Lock{Txn: t, Key: t.Key(), Waiting: true})
-	}
-	slices.SortFunc(waiters, Txn.Compare)
-	for _, l := range readLocks(&in) {
-		l.Wounded = len(waiters) > 0 && waiters[0].Compare(l.Txn) < 0
-		locks = append(locks, l)
-	}
-	err = Clear(ctx, s, locks)
-	for _, l := range locks {
-		if l.Waiting && l.Fate == Drop {
-			aborted = append(aborted, l.Txn)
-		}
-	}
-	return aborted, err
 }
 
 // scatter sends each lock to the owner of its place, with one step for many, and returns the owners' answers.

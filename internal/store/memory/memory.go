@@ -20,7 +20,8 @@ type Store struct {
 	rows   *tree
 	writes uint64
 	// freed is closed and replaced whenever a lock is resolved.
-	freed chan struct{}
+	freed     chan struct{}
+	deadlocks kv.Deadlocks
 }
 
 // New returns an empty store. It starts no goroutine.
@@ -98,7 +99,7 @@ func (s *Store) answer(ctx context.Context, r kv.Request, reads bool) (answer kv
 		case <-freed:
 		case <-ctx.Done():
 		case asked = <-time.After(time.Until(asked.Add(kv.WoundAfter))):
-			if aborted, _ := kv.Unblock(ctx, s, r.Key, []kv.Txn{r.Txn()}); len(aborted) > 0 {
+			if aborted, _ := s.deadlocks.Unblock(ctx, s, r.Key, []kv.Txn{r.Txn()}); len(aborted) > 0 {
 				return kv.Answer{Waited: time.Since(began)}, kv.ErrAborted
 			}
 		}

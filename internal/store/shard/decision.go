@@ -18,11 +18,14 @@ import (
 const (
 	aborted = iota
 	pending
-	wounded // it is pending, and an older transaction has waited for it
-	committed
+	wounded   // it is pending, and an older transaction has waited for it
+	committed = kv.CommittedStage
 )
 
-// A decision is the value of a transaction's row. It has keys only once it is committed.
+// waitFormat is the first in which a pending row may name a key.
+const waitFormat = 4
+
+// A decision is the value of a transaction's row. Until it is committed, its only key is the last for which it has waited long.
 type decision struct {
 	stage int
 	txn   kv.Txn
@@ -132,15 +135,25 @@ func (b *Batch) ask(l kv.Lock) kv.Fate {
 	}
 	key := recordKey(l.Txn.Key())
 	row := b.stored(key)
+	notesWait := l.Waiting && l.Fate == kv.Open && b.head.format >= waitFormat
 	switch d := b.decision(key, row); {
 	case d.stage == committed && slices.Contains(d.keys, l.Key):
 		return kv.Apply
 	case d.stage == committed, row.revision == 0:
 		return kv.Drop
-	case d.stage == aborted, d.stage == wounded && l.Waiting:
+	case d.stage == aborted, d.stage == wounded && l.Waiting && !notesWait:
 		// The row is deleted, so that the verdict does not depend on any clock from now on.
 		b.set(key, nil)
 		return kv.Drop
+	case notesWait:
+		if !slices.Contains(d.keys, l.Key) {
+			d.keys = []kv.Key{l.Key}
+			row.value = d.encode()
+			b.set(key, row.encode())
+		}
+		if d.stage == wounded {
+			return kv.Suspect
+		}
 	case d.stage == pending && l.Wounded:
 		d.stage = wounded
 		row.value = d.encode()
@@ -201,7 +214,9 @@ func (v *View) huntDecision(key string, row []byte, found *Leftovers) {
 	var s stored
 	v.check(key, s.parse(row))
 	d := v.decision(key, s)
-	found.Decided = d.appendLocks(found.Decided)
+	if d.stage == committed {
+		found.Decided = d.appendLocks(found.Decided)
+	}
 	if d.stage == aborted {
 		found.Overdue = append(found.Overdue, kv.Lock{Txn: d.txn, Key: d.txn.Key()})
 	}

@@ -193,7 +193,7 @@ func (a *actor) send(r kv.Request, reads bool) (kv.Answer, error) {
 		}
 		a.sequence++
 		r.Sequence, r.Try = a.sequence, 0
-		if aborted, _ := kv.Unblock(s.Context(), a, r.Key, []kv.Txn{r.Txn()}); len(aborted) > 0 || a.crashed {
+		if aborted, _ := new(kv.Deadlocks).Unblock(s.Context(), a, r.Key, []kv.Txn{r.Txn()}); len(aborted) > 0 || a.crashed {
 			return kv.Answer{}, kv.ErrAborted
 		}
 	}
