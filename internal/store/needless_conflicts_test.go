@@ -8,7 +8,6 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/memory"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 // A lockLog notes the keys that are locked. With noProofs, it answers checks as a shard of v0.7.0 does.
@@ -62,9 +61,13 @@ func TestASweepAbortsNoReader(t *testing.T) {
 	t.Parallel()
 	s, key := memory.New(), kv.Key{Space: "ports", Name: "lisbon"}
 	overwrite(t, s, key, "old form")
-	reader := begin(t, s)
+	reader, late := begin(t, s), begin(t, s)
 	reader.get(key)
+	late.get(key)
 	swept := kv.Entry{Name: key.Name, Record: kv.Record{Revision: reader.Reads[0].Mark, Value: []byte("new form")}}
 	must.Have(s.Tend(t.Context(), kv.Chore{Page: kv.Page{Next: kv.Listing{From: key, Slot: key.Slot()}, Entries: []kv.Entry{swept}}}))(t)
-	knownbug.Expect(t, "sweep-aborts-readers", reader.commit())
+	must.Pass(t, reader.commit())
+	swap(t, s, kv.Write{Key: key, If: swept.Revision, Value: []byte("old form again")}, false)
+	overwrite(t, s, key, "changed")
+	wantRefusal(t, late.commit(), kv.ErrConflict)
 }

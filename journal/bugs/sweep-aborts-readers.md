@@ -4,7 +4,9 @@
 
 **Cause.** A sweep gives each record that it rewrites a new revision, and a commit takes any other revision for a change.
 
-**Open.** Keeping the revision would let a writer that holds the old bytes undo the sweep, as [a retry of tasks did](task-retry-undoes-sweep.md). So the row would have to keep its former revision as well,
-which changes the formats of rows and of backups. That was not built.
+**Fix.** A swept row keeps its former revision too, which only the check of a read accepts. Keeping the revision itself would let a writer that holds the old bytes undo the sweep, as
+[a retry of tasks did](task-retry-undoes-sweep.md). A transaction that reads two revisions of a record now leaves the verdict to its commit.
 
-**Test.** `TestASweepAbortsNoReader`, which is expected to fail.
+**Cost.** A swept row of format 4 has about 10 more bytes until its next write. A backup's file leaves them out. A real conflict between two reads is found later.
+
+**Test.** `TestASweepAbortsNoReader`, which was an expected failure. It passed 20 runs with the race detector.

@@ -170,7 +170,7 @@ func (b *branch) noteRead(place int, mark uint64) {
 	switch k := &b.keys[place]; {
 	case !k.read:
 		k.read, k.Mark = true, mark
-	case k.Key.IsCounter():
+	case k.Key.IsCounter(), k.Mark != 0 && mark != 0: // A later revision may be only a sweep's. The commit checks the earlier.
 		k.Mark = min(k.Mark, mark)
 	case k.Mark != mark:
 		b.breakOff(aborted(kv.ErrConflict))

@@ -73,6 +73,9 @@ func (b *Batch) Tend(chore *kv.Chore, entries []kv.Entry) (left []kv.Entry, _ kv
 				b.expireOrDate(key, s)
 			}
 		case served && s.revision == entries[i].Revision && s.intent == nil && !s.expires():
+			if b.head.format >= formerFormat {
+				s.former = s.revision
+			}
 			s.revision, s.value = b.nextID(), entries[i].Value
 			b.set(key, s.encode())
 		default:

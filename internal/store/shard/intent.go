@@ -76,7 +76,8 @@ func (v *View) seenBy(t kv.Txn, k kv.Key) (stored, kv.Status) {
 // A transaction that has only locked the record has not changed it. If it does so later, it comes after t.
 func (v *View) stillHolds(t kv.Txn, k kv.Key, revision uint64) bool {
 	s := v.stored(recordKey(k))
-	return v.visible(s).Revision == revision && (s.intent == nil || s.owner().ID == t.ID || v.lock(lockKey(k, s.owner())).next == nil)
+	unchanged := v.visible(s).Revision == revision || s.former == revision && revision != 0
+	return unchanged && (s.intent == nil || s.owner().ID == t.ID || v.lock(lockKey(k, s.owner())).next == nil)
 }
 
 // intend answers kv.StepLock and kv.StepSwap.

@@ -184,7 +184,11 @@ type stored struct {
 const (
 	datePart   = 1
 	intentPart = 2
+	formerPart = 3
 )
+
+// formerFormat is the first in which a row may have a formerPart.
+const formerFormat = 4
 
 // parts are those of a row. They name nothing outside it, so they can be copied to any shard as they are.
 type parts struct {
@@ -192,9 +196,11 @@ type parts struct {
 	date uint64
 	// intent is what a transaction means to write, or nil. A row may have one and no revision.
 	intent []byte
+	// former is the revision that a sweep replaced without changing what the record means, or 0.
+	former uint64
 }
 
-func (p *parts) noParts() bool { return p.date == 0 && len(p.intent) == 0 }
+func (p *parts) noParts() bool { return p.date == 0 && len(p.intent) == 0 && p.former == 0 }
 
 func (p *parts) appendParts(buf []byte) []byte {
 	if p.date != 0 {
@@ -202,6 +208,9 @@ func (p *parts) appendParts(buf []byte) []byte {
 	}
 	if len(p.intent) > 0 {
 		buf = field.AppendBytes(append(buf, intentPart), p.intent)
+	}
+	if p.former != 0 {
+		buf = field.AppendBytes(append(buf, formerPart), field.AppendUints(nil, p.former))
 	}
 	return buf
 }
@@ -212,6 +221,11 @@ func (p *parts) readParts(in *field.Reader) error {
 		case datePart:
 			date := field.Read(content)
 			if p.date = date.Uint(); date.End() != nil {
+				return field.ErrMalformed
+			}
+		case formerPart:
+			former := field.Read(content)
+			if p.former = former.Uint(); former.End() != nil {
 				return field.ErrMalformed
 			}
 		case intentPart:

@@ -222,6 +222,7 @@ func (v *View) Page(l kv.Listing, end int) kv.Page {
 	for i, s := range held {
 		page.Entries[i].Record = v.record(s)
 		if v.copying {
+			s.former = 0 // No transaction outlasts a restore.
 			page.Entries[i].Parts = s.appendParts(nil)
 		}
 	}

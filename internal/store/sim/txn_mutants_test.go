@@ -55,7 +55,7 @@ func TestTransactionMutants(t *testing.T) {
 	for name, m := range map[string]struct{ file, right, wrong string }{
 		"a read passes an intent":         {"shard/intent.go", "return stored{}, kv.Blocked", "return s, kv.OK"},
 		"a write passes an intent":        {"shard/batch.go", "case old.intent != nil:", "case false:"},
-		"a changed record holds":          {"shard/intent.go", "v.visible(s).Revision == revision && ", ""},
+		"a changed record holds":          {"shard/intent.go", "v.visible(s).Revision == revision", "true"},
 		"a record with an intent holds":   {"shard/intent.go", "v.lock(lockKey(k, s.owner())).next == nil", "true"},
 		"absences are checked apart":      {"kv/commit.go", "slices.Equal(proofs, before)", "len(before) > 0"},
 		"absences are not locked":         {"kv/commit.go", "err == nil && !coincided", "err == nil && !coincided && false"},
