@@ -64,3 +64,23 @@ func TestAValueFromAnotherGoroutineOverwritesNoChange(t *testing.T) {
 		wantBalances(p.Context(), t, map[string]int{"a": 0})
 	})
 }
+
+func TestAGoroutineMayTakeASecondTurn(t *testing.T) {
+	inEachLayout(t, func(t *testing.T, p *placewelltest.Program) {
+		for _, leg := range []step{inTurn(getA, putA), inFar(inTurn(getA, putA))} {
+			wantError(t, state.Atomically(p.Context(), sideBySide(inTurn(leg, sideBySide(inTurn(leg, leg)), leg, leg))), nil)
+			wantLostChange(t, "no new read", state.Atomically(p.Context(), sideBySide(inTurn(leg, sideBySide(leg), putA))))
+			wantLostChange(t, "no first turn", state.Atomically(p.Context(), sideBySide(inTurn(getA, sideBySide(leg), leg))))
+		}
+	})
+}
+
+func TestAReadAfterAPutMakesNoTurn(t *testing.T) {
+	inEachLayout(t, func(t *testing.T, p *placewelltest.Program) {
+		for d, debit := range []step{inTurn(getA, putA), addToA} {
+			for s, save := range []step{putA, inTurn(putA, getA), inNear(inTurn(putA, addToA))} {
+				wantLostChange(t, fmt.Sprint(d, s), state.Atomically(p.Context(), inTurn(sideBySide(inFar(debit)), sideBySide(inFar(save)))))
+			}
+		}
+	})
+}

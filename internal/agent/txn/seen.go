@@ -36,6 +36,8 @@ const (
 	replacedValue
 	// replacedChange is by a call in which a Put or Delete would have failed after an earlier read.
 	replacedChange
+	// replacedUnread is by a call whose Put or Delete came before any read.
+	replacedUnread
 )
 
 // An access is an operation on a record, or all that a call has done to it.
@@ -86,22 +88,31 @@ func (s *Scope) checkPair(put, change *access) {
 	put.usage |= replacedChange
 	for i := range s.accesses {
 		read, how := &s.accesses[i], sawValue
-		if read == change {
-			how = gotValue // An edit gives its result.
+		if read == change && s.hasRead(put, change.end) {
+			how = gotValue // One edit leaves no doubt about a writer that has read since.
 		}
-		if read.precedes(put, how) && (read == change || read.start < change.end) && (!alone || read.by != put.by) && !s.isEarlierTurn(read, put) {
+		if read.precedes(put, how) && (read == change || read.start < change.end) && (!alone || read.by != put.by) && !s.isEarlierTurn(read, change, put) {
 			s.breakOff(errLostChange)
 		}
 	}
 }
 
-// isEarlierTurn reports whether two goroutines have each read the record for a change of their own. The scope's function may have handed its value out too.
-func (s *Scope) isEarlierTurn(read, put *access) bool {
-	return read.by != put.by && read.by != ownStrand &&
-		slices.ContainsFunc(s.accesses, func(a access) bool { return a.by == put.by && a.precedes(put, sawValue) }) &&
-		slices.ContainsFunc(s.accesses, func(a access) bool {
-			return a.by == read.by && a.usage&changedValue != 0 && read.precedes(&a, sawValue)
-		})
+// isEarlierTurn reports whether a goroutine has made its change on read, and put has a read of its own. The scope's function may have handed its value out too.
+func (s *Scope) isEarlierTurn(read, change, put *access) bool {
+	same, since := read.by == put.by, 0
+	if same {
+		since = change.end
+	}
+	return read.by != ownStrand && s.hasRead(put, since) && slices.ContainsFunc(s.accesses, func(a access) bool {
+		return a.by == read.by && a.usage&changedValue != 0 && read.precedes(&a, sawValue) && (!same || a.end < change.start)
+	})
+}
+
+// hasRead reports whether the goroutine of put has read the record between since and put.
+func (s *Scope) hasRead(put *access, since int) bool {
+	return slices.ContainsFunc(s.accesses, func(a access) bool {
+		return a.by == put.by && a.start > since && a.precedes(put, sawValue) && (a.start < put.start || a.usage&replacedUnread == 0)
+	})
 }
 
 func (read *access) precedes(put *access, how usage) bool {
@@ -114,6 +125,11 @@ func (s *Scope) usages() []usage {
 	for _, a := range s.accesses {
 		if all[a.place]&sawValue != 0 && a.usage&changedValue != 0 {
 			all[a.place] |= gotValue
+		}
+		if all[a.place]&sawValue != 0 {
+			a.usage &^= replacedUnread
+		} else if a.usage&sawValue == 0 {
+			a.usage |= replacedUnread
 		}
 		all[a.place] |= a.usage
 	}
