@@ -54,6 +54,7 @@ type Index struct {
 type indexField struct {
 	index      []int
 	typ        reflect.Type
+	sorts      bool
 	descending bool
 	encode     func([]byte, reflect.Value) []byte
 	spelling   spelling
@@ -137,7 +138,7 @@ func (x *Index) define() (err error) {
 
 // indexField finds a field by its stored names, which are joined by dots.
 func (f *format) indexField(o Ordering, sorts bool) (indexField, error) {
-	found, p := indexField{descending: o.Descending}, f.root
+	found, p := indexField{sorts: sorts, descending: o.Descending}, f.root
 	for name := range strings.SplitSeq(o.Field, ".") {
 		m, ok := p.members[name]
 		if !ok {
@@ -196,7 +197,9 @@ func (f indexField) appendInOrder(order []byte, value reflect.Value) ([]byte, er
 	case f.spelling == respelled:
 		return f.appendRespelled(order, value)
 	case f.spelling == verbatim && !isBlank(value):
-		if same, _ := marshalsVerbatim(value); !same {
+		if same, _ := marshalsVerbatim(value); !same && !f.sorts {
+			return f.appendRespelled(append(order, 0, 1), value) // No ordered string begins so.
+		} else if !same {
 			return nil, fmt.Errorf("this %s does not marshal as its own bytes; index a field of a plain type", f.typ)
 		}
 	}

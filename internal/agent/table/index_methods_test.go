@@ -207,3 +207,44 @@ func TestDeclaringAnIndexCallsNoMethod(t *testing.T) {
 		t.Error("a method was called, perhaps before its package was initialised")
 	}
 }
+
+// A reason is stored as it is, but for one value.
+type reason string
+
+func (r reason) MarshalBinary() ([]byte, error) {
+	return []byte(strings.Replace(string(r), "cancelled", "void", 1)), nil
+}
+
+func (r *reason) UnmarshalBinary(data []byte) error {
+	*r = reason(strings.Replace(string(data), "void", "cancelled", 1))
+	return nil
+}
+
+func TestAStringThatRespellsOneValueCanGroup(t *testing.T) {
+	held, byReason := indexedBy[reason]()
+	ctx := (&harbour{t: t, store: memory.New()}).deploy(held)
+	for _, r := range []reason{"cancelled", "late"} {
+		must.Pass(t, held.Put(ctx, string(r), cargo[reason]{Value: r}))
+		expectListed(ctx, t, byReason, r, 1)
+	}
+}
+
+func TestARollbackPastAChangeOfMethodsFillsTheIndexAgain(t *testing.T) {
+	for _, changed := range []bool{false, true} {
+		store := statetest.NewStore(t)
+		first := statetest.NewTable[cargo[reason]]("held")
+		byReason := state.NewIndex[reason](first, "Value", state.StableMethods())
+		store.Deploy(first)
+		if changed {
+			second, _ := indexedBy[reason]()
+			store.Deploy(second)
+		}
+		third := statetest.NewTable[cargo[reason]]("held")
+		state.NewIndex[reason](third, "Value", state.StableMethods())
+		store.Deploy(third)
+		store.Settle()
+		if _, _, err := byReason.List(store.Deploy(first).Context(), "late", "", 1); errors.Is(err, state.ErrIndexIncomplete) != changed {
+			t.Errorf("after a rollback past a change (%t): %v", changed, err)
+		}
+	}
+}

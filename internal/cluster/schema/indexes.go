@@ -27,6 +27,8 @@ type Epoch struct {
 	Empty bool `cbor:",omitempty"`
 	// Single is set if it is for one version, which has the index in Table.Refilled.
 	Single bool `cbor:",omitempty"`
+	// Varied is set if it or an earlier epoch was Single. A build vouches only for the one before it, so a rollback may then bring other methods.
+	Varied bool `cbor:",omitempty"`
 }
 
 // An IndexEpoch is one epoch of one index.
@@ -46,8 +48,10 @@ func (c *Catalog) epochs(version uint64, t Table, consent Consent) (epochs map[s
 	h, known := c.Histories[t.Name]
 	for _, index := range t.Indexes {
 		epoch, goesOn := h.Indexes[index]
-		if single := slices.Contains(t.Refilled, index); !goesOn || single || epoch.Single || c.convertsBelow(t, numberOfIndex(index)) {
-			epoch = Epoch{Stamp: version + uint64(max(consent.At.UnixMicro(), 0)), Empty: !known && len(c.Held[t.Name]) == 0, Single: single}
+		single := slices.Contains(t.Refilled, index) || consent.Rollback && epoch.Varied
+		if !goesOn || single || epoch.Single || c.convertsBelow(t, numberOfIndex(index)) {
+			epoch = Epoch{Stamp: version + uint64(max(consent.At.UnixMicro(), 0)), Empty: !known && len(c.Held[t.Name]) == 0,
+				Single: single, Varied: single || epoch.Varied}
 		}
 		put(&epochs, index, epoch)
 	}
