@@ -222,7 +222,7 @@ func (c *callState) enter() *frame {
 	} else {
 		f = s.frame(site.To, c.depth)
 	}
-	if txn.EverBody() && (c.counted || f.function.HasBodies()) { // A txn.Owner must not have the bodies of another call.
+	if txn.EverBody() && (c.counted || f.moduleTransactions().ever.Load()) { // A txn.Owner must not have the bodies of another call.
 		return &frame{scope: s, at: site.To, depth: c.depth}
 	}
 	return f

@@ -54,9 +54,9 @@ func (f *frame) IsCurrent() bool {
 // ServesNoRequest implements txn.Owner.
 func (f *frame) ServesNoRequest() bool { return f.scope.request.workload == nil }
 
-// NoteTransaction implements txn.Owner. One that begins with the context of open, or of a test, has that as its outer context instead.
-func (f *frame) NoteTransaction() {
-	if m := f.moduleTransactions(); !m.ever.Load() && (f.depth > 0 || !f.ServesNoRequest()) {
+// NoteTransaction implements txn.Owner. The context of a test has no module. That of open is an outer context instead, unless it has left the rules for those.
+func (f *frame) NoteTransaction(fromOutside bool) {
+	if m := f.moduleTransactions(); !m.ever.Load() && (f.depth > 0 || !f.ServesNoRequest() || fromOutside && f.openLife() != nil) {
 		m.ever.Store(true)
 	}
 }

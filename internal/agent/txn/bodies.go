@@ -72,7 +72,7 @@ func (s *Scope) Occupy(ctx context.Context) goroutine.Labels {
 	s.goroutine, s.functionCtx = goroutine.Current(), ctx
 	s.mu.Unlock()
 	if owner, ok := ctx.Value(OwnerKey{}).(Owner); ok {
-		owner.NoteTransaction()
+		owner.NoteTransaction(false)
 	}
 	before := goroutine.CurrentLabels()
 	part{origin: origin{request: ctx.Value(outcome.WitnessKey{})}, scope: s}.mark(ctx)

@@ -2,10 +2,13 @@ package txn_test
 
 import (
 	"context"
+	"errors"
+	"net/http"
 	"testing"
 	"testing/synctest"
 
 	"github.com/placewell/placewell/internal/testing/knownbug"
+	"github.com/placewell/placewell/placewelltest"
 	"github.com/placewell/placewell/state"
 	"github.com/placewell/placewell/state/statetest"
 )
@@ -22,4 +25,19 @@ func TestABodyCanWaitForAnEarlierGoroutine(t *testing.T) {
 			return <-hand(func() error { return getA(outer) })
 		}))
 	})
+}
+
+func TestAPoolThatKeepsAnEndedRequestsContextCannotWriteForABody(t *testing.T) {
+	t.Parallel()
+	p, kept := placewelltest.Start(t, placewelltest.Together, placewelltest.Config{Modules: modules}), make(chan context.Context, 1)
+	wantTold(t, post(t, p.URL+plainPathOf(func(_ http.ResponseWriter, r *http.Request) { kept <- context.WithoutCancel(r.Context()) }), ""), "done 200")
+	var wrong error
+	hand := startWorker()
+	wantError(t, state.Atomically(p.Context(), func(context.Context) error {
+		if <-hand(func() error { return putA(<-kept) }) == nil {
+			wrong = errors.New("the write was made")
+		}
+		return errOwn
+	}), errOwn)
+	knownbug.Expect(t, "pool-still-outlives-abort", wrong)
 }

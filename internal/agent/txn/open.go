@@ -44,7 +44,8 @@ type openBody struct {
 
 func (s *Scope) open(owner Owner, from origin) *openBody {
 	b := &openBody{origin: from, owner: owner, scope: s, returned: make(chan struct{}), concluded: make(chan struct{})}
-	owner.NoteTransaction()
+	_, fromOutside := from.outer.(*outside)
+	owner.NoteTransaction(fromOutside)
 	owner.Function().update(func(o *functionState) { o.open = append(slices.Clip(o.open), b) })
 	return b
 }

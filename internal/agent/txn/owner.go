@@ -19,7 +19,7 @@ type Owner interface {
 	// ServesNoRequest reports whether it is an open function, whose context any work of its module can reach.
 	ServesNoRequest() bool
 	// NoteTransaction says that it takes part in one.
-	NoteTransaction()
+	NoteTransaction(fromOutside bool)
 	// CheckPlainStep comes before each step whose context is neither in a transaction nor from Outside.
 	CheckPlainStep() error
 }
@@ -55,7 +55,7 @@ func (f *Function) IsCurrent() bool { return f.current().runner.IsCurrent() }
 func (*Function) ServesNoRequest() bool { return false }
 
 // NoteTransaction implements Owner.
-func (*Function) NoteTransaction() {}
+func (*Function) NoteTransaction(bool) {}
 
 // CheckPlainStep implements Owner.
 func (*Function) CheckPlainStep() error { return nil }

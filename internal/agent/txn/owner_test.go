@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/placewell/placewell"
@@ -110,7 +111,9 @@ func (p *pool) Close() { p.closed <- addToA(p.opened) }
 
 func TestTheContextOfOpenIsRefusedOnceItsModuleIsInATransaction(t *testing.T) {
 	t.Parallel()
-	for _, transaction := range []step{nested(inNear(getA)), inNear(nested(getA))} {
+	var opened context.Context
+	byConsumer := func(context.Context) error { return state.Atomically(state.Outside(opened), getA) }
+	for _, transaction := range []step{nested(inNear(getA)), inNear(nested(getA)), byConsumer} {
 		opens, closed := make(chan context.Context, 1), make(chan error, 1)
 		open := func(ctx context.Context) (*pool, error) {
 			opens <- ctx
@@ -119,7 +122,7 @@ func TestTheContextOfOpenIsRefusedOnceItsModuleIsInATransaction(t *testing.T) {
 		t.Run("", func(t *testing.T) {
 			config := placewelltest.Config{Modules: []placewell.Module{modules[0], modules[2], placewell.Define("near", open, placewell.Bind(near, (*pool).run))}}
 			p := placewelltest.Start(t, placewelltest.Together, config)
-			opened := <-opens
+			opened = <-opens
 			wantError(t, nested(inFar(getA))(p.Context()), nil)
 			wantError(t, inTurn(addToA, nested(addToA), addToA)(opened), nil)
 			wantError(t, transaction(p.Context()), nil)
@@ -132,4 +135,24 @@ func TestTheContextOfOpenIsRefusedOnceItsModuleIsInATransaction(t *testing.T) {
 		})
 		wantError(t, <-closed, nil)
 	}
+}
+
+func TestAMethodsFailureRefusesNoGoroutineOfItsEarlierCall(t *testing.T) {
+	inEachLayout(t, func(t *testing.T, p *placewelltest.Program) {
+		const rounds = 100 // The first calls from a site share nothing.
+		for range rounds {
+			var detached context.Context
+			detach := func(ctx context.Context) error {
+				detached = context.WithoutCancel(ctx)
+				return state.Atomically(ctx, addToA)
+			}
+			wantTold(t, post(t, p.URL+plainPathOf(func(_ http.ResponseWriter, r *http.Request) {
+				hand := startWorker()
+				wantError(t, inTurn(inFar(detach), inFar(ignored(t, nested(fail))))(r.Context()), nil)
+				if err := <-hand(func() error { return addToA(detached) }); err != nil && strings.Contains(err.Error(), "has failed") { // A move may refuse it too.
+					t.Error(err)
+				}
+			}), ""), "done 200")
+		}
+	})
 }
