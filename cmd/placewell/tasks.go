@@ -79,13 +79,17 @@ func showTasks(out io.Writer, tasks []listedTask) {
 
 func taskRetryCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "retry TASK [ID...]", Short: "Run tasks again that gave up or are held, with their old IDs and all their retries"}
-	retry := func(ctx context.Context, o operator, store kv.Store, tasks task.Selection) (int, error) {
+	retry := func(ctx context.Context, o operator, store *kv.Client, tasks task.Selection) (int, error) {
 		status, err := o.Status(ctx)
 		if err != nil {
 			return 0, err
 		}
 		if status.Serving == 0 {
 			return 0, errors.New("no version serves yet")
+		}
+		// A server of v0.7.0 would let the retry write back an argument that a sweep has converted meanwhile.
+		if err := store.RequireRelease(ctx, store.Map()); err != nil {
+			return 0, err
 		}
 		return tasks.Retry(ctx, store, status.Serving)
 	}
@@ -94,13 +98,13 @@ func taskRetryCommand() *cobra.Command {
 
 func taskDropCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "drop TASK [ID...]", Short: "Delete tasks, by default among those that gave up"}
-	drop := func(ctx context.Context, _ operator, store kv.Store, tasks task.Selection) (int, error) {
+	drop := func(ctx context.Context, _ operator, store *kv.Client, tasks task.Selection) (int, error) {
 		return tasks.Drop(ctx, store)
 	}
 	return changeTasks(cmd, stateFlag(cmd, queue.Failed, queue.Held, queue.Waiting, queue.Running), "dropped", drop)
 }
 
-type taskChange func(context.Context, operator, kv.Store, task.Selection) (found int, _ error)
+type taskChange func(context.Context, operator, *kv.Client, task.Selection) (found int, _ error)
 
 func changeTasks(cmd *cobra.Command, state *queue.State, done string, change taskChange) *cobra.Command {
 	cmd.Args = cobra.MinimumNArgs(1)

@@ -6,6 +6,6 @@
 
 **Fix.** The command's rename names the revision, and a task that has changed is read again. `task drop` used to pass over such a task in silence, and now deletes it.
 
-**Cost.** None. A shard that a server of v0.7.0 leads ignores the revision, as it did before.
+**Cost.** A server of v0.7.0 ignores the revision, so the command is refused while one answers.
 
-**Test.** `TestARetryKeepsWhatASweepHasWritten`.
+**Test.** `TestARetryKeepsWhatASweepHasWritten` and `TestUpgradeOfTheStoreComesBeforeATaskIsRetried`.
