@@ -16,3 +16,4 @@ So a read on which its own goroutine has written does not count against another 
 2. One goroutine reads, writes, and hands on the old value. Another then reads, drops what it got, and writes the old value plus one.
 
 **Test.** `TestAValueFromAnotherGoroutineOverwritesNoChange`, which was an expected failure, and `TestAnyReadMayBeHandedToAnyGoroutine`. Both passed 20 runs with the race detector under load.
+`TestAValueFromAnEarlierTurnOverwritesNoChange` shows the second history, and is an expected failure.

@@ -41,3 +41,21 @@ func TestAPoolThatKeepsAnEndedRequestsContextCannotWriteForABody(t *testing.T) {
 	}), errOwn)
 	knownbug.Expect(t, "pool-still-outlives-abort", wrong)
 }
+
+func TestAValueFromAnEarlierTurnOverwritesNoChange(t *testing.T) {
+	withAccounts(t, func(ctx context.Context, t *testing.T) {
+		var balance int
+		fetch := func(ctx context.Context) (err error) {
+			balance, _, err = accounts.Get(ctx, "a")
+			return err
+		}
+		put := func(ctx context.Context) error { return accounts.Put(ctx, "a", balance+1) }
+		err := state.Atomically(ctx, inTurn(sideBySide(inTurn(fetch, put)), sideBySide(inTurn(getA, put))))
+		wantError(t, fetch(ctx), nil)
+		var wrong error
+		if err == nil && balance != 2 {
+			wrong = errors.New("the commit lacks an addition")
+		}
+		knownbug.Expect(t, "checking-read-hides-shared-value", wrong)
+	})
+}
