@@ -130,7 +130,7 @@ func (h *history) recall(context.Context, struct{}) (kv.Reminder, error) {
 }
 
 // seen serves kv.OpSeen.
-func (h *history) seen(context.Context, struct{}) (kv.Mark, error) { return h.evidence().Seen, nil }
+func (h *history) seen(context.Context, struct{}) (kv.Mark, error) { return h.evidence().Logged, nil }
 
 // borrowReminder asks the shard's other servers for theirs, in case the leading manager cannot reach this one.
 func (s *server) borrowReminder(ctx context.Context, of kv.Settings) {

@@ -11,7 +11,7 @@
   one entry a second while any shard commits. The rows and the managers' state need format 4.
 - **The last second:** The managers hear of a commit only after its client, so disks that lacked only the latest commits still served. Each answer and receipt now names
   its commit, and a client shows the latest when it asks a server to serve. It looks for the shard as soon as its connection ends. A host that loses power closes
-  no connection, so a quiet client also calls twice a second until the managers have that commit. A server waits 2 s after its start for these witnesses.
+  no connection, so a quiet client also calls twice a second until the managers have logged that commit. A server waits 2 s after its start for these witnesses.
 - **Its cost:** About 25 bytes in each answer and each message of receipts, one or two small calls after a client's last operation on a shard, and 2 s after a whole shard or a PostgreSQL server has started.
 - **What cannot be noticed:** Take a shard whose disks are copied at 0 ms, just after the managers have asked, and whose servers and clients all die at 100 ms. In one history it commits nothing
   in between, and returns with its own disks. In the other it confirms a write, and returns with the copies. Every survivor holds the same bytes in both, and the first is an

@@ -61,6 +61,8 @@ func (k *Keeper) recallReminders(shards *kv.Map) {
 
 func (k *Keeper) reminderFor(shards *kv.Map, shard int) kv.Reminder {
 	reminder := kv.Reminder{Seen: k.progress.seen(shards.ID(shard)), Lasting: k.leader.Upgraded()}
+	logged, _ := progressKey.Get(k.leader.Log()) // logProgress reports an error.
+	reminder.Logged = logged[shards.ID(shard)].Seen
 	present := shards.Present()
 	at := slices.Index(present, shard)
 	others := slices.Concat(present[at+1:], present[:at])

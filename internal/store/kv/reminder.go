@@ -22,6 +22,8 @@ var (
 type Reminder struct {
 	// Seen always names the shard. Its Clock is 0 if they know of no commit.
 	Seen Mark
+	// Logged is the Seen that would outlast the leading manager.
+	Logged Mark `cbor:",omitzero"`
 	// Others is the Seen of a few more shards. It is for managers that go back in time together with one of those.
 	Others []Mark `cbor:",omitempty"`
 	// Lasting means that every later leader of the managers sends reminders too, so the shard may wait for them.

@@ -18,7 +18,7 @@ import (
 const (
 	// TestifyWithin is how long a server that has started gives the shard's clients to find it.
 	TestifyWithin = 2 * time.Second
-	// attendEvery is how often a quiet client checks its path, while it knows of a commit that the managers may not.
+	// attendEvery is how often a quiet client checks its path, while it knows of a commit that the managers have not logged.
 	attendEvery = 500 * time.Millisecond
 	// maxTestimony bounds the clocks in a Testimony.
 	maxTestimony = 64
@@ -27,7 +27,7 @@ const (
 var (
 	// OpTestify is OpAwait from a client that may know of commits.
 	OpTestify = rpc.Op[Testimony, Description](OpAwait)
-	// OpSeen returns the Seen of the server's last Reminder.
+	// OpSeen returns the Logged of the server's last Reminder.
 	OpSeen = rpc.Op[struct{}, Mark](202)
 )
 
@@ -138,7 +138,7 @@ func (l *link) attend() {
 }
 
 // checkQuietPath calls along p, since a host that loses its power closes no connection.
-// If the managers know of the link's latest commit, it waits until there is more to do.
+// If the managers have logged the link's latest commit, it waits until there is more to do.
 func (l *link) checkQuietPath(p *path, latest Mark) {
 	switch seen, err := OpSeen.Call(l.client.ctx, p.conn, struct{}{}); {
 	case err == nil && !latest.After(seen):
