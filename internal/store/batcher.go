@@ -111,9 +111,9 @@ func (q queue) add(j *job) {
 	}
 }
 
-// take appends the waiting jobs.
-func (q queue) take(jobs []*job) []*job {
-	for len(jobs) < maxBatch {
+// take appends the waiting jobs, up to a limit.
+func (q queue) take(jobs []*job, limit int) []*job {
+	for len(jobs) < limit {
 		select {
 		case j := <-q:
 			jobs = append(jobs, j)
@@ -168,7 +168,7 @@ func (s *server) runReads(ctx context.Context) {
 			return
 		case first := <-s.reads:
 			paceBatches(&bucket)
-			began, jobs := time.Now(), s.reads.take([]*job{first})
+			began, jobs := time.Now(), s.reads.take([]*job{first}, s.readLimit.get())
 			err := s.viewRecords(ctx, requestsOf(jobs), func(v *shard.View) {
 				for _, j := range jobs {
 					if j.err = checkShard(j.ctx, v, j.request.Epoch); j.err == nil {
@@ -177,6 +177,7 @@ func (s *server) runReads(ctx context.Context) {
 				}
 			})
 			s.read.add(jobs, began, err)
+			s.readLimit.note(len(jobs), time.Since(began), err != nil)
 			endAll(slices.DeleteFunc(jobs, s.lockWaits.takeRead), err)
 		}
 	}
@@ -217,7 +218,7 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 	known := s.history.evidence()
 	txn, err := s.begin(ctx)
 	began := time.Now()
-	jobs = s.writes.take(jobs)
+	jobs = s.writes.take(jobs, s.writeLimit.get())
 	if err != nil {
 		cancel()
 		s.written.add(jobs, began, err)
@@ -270,6 +271,7 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 		}
 	}
 	changes, idle, err := batch.Finish()
+	s.writeLimit.note(len(jobs), time.Since(began), err != nil)
 	s.witness(batch.View)
 	ended := s.noteTransactions(batch)
 	s.guessed.Add(int64(len(guessed)))

@@ -70,6 +70,8 @@ type server struct {
 	log           *slog.Logger
 	reads, writes queue
 	read, written batches
+	readLimit     batchLimit
+	writeLimit    batchLimit
 	guessed       atomic.Int64
 	keyTurns      keyTurns
 	lockWaits     lockWaits

@@ -28,7 +28,7 @@ func newContended() *contended {
 				return
 			}
 			time.Sleep(time.Microsecond)
-			batch := c.writes.take([]*job{first})
+			batch := c.writes.take([]*job{first}, maxBatch)
 			time.Sleep(time.Millisecond)
 			for _, j := range batch {
 				if j.answer.Status = kv.Lost; j.request.If == revision {
@@ -142,7 +142,7 @@ func (q *queueing) lose(to uint64, jobs ...*job) {
 func (q *queueing) wantSubmitted(when string, want ...*job) {
 	q.Helper()
 	synctest.Wait()
-	if got := q.writes.take(nil); !slices.Equal(got, want) {
+	if got := q.writes.take(nil, maxBatch); !slices.Equal(got, want) {
 		q.Fatalf("%s, the writes submitted were %v, want %v", when, got, want)
 	}
 }
@@ -176,7 +176,7 @@ func TestATurnCoversEveryWriteThatLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := newQueueing(t)
 		q.lose(7, q.send(1, 0))
-		q.writes.take(nil)
+		q.writes.take(nil, maxBatch)
 		rivals := []*job{q.send(2, 0), q.send(3, 0), q.send(2, 0)}
 		stale := q.send(1, 0)
 		q.wantSubmitted("after a write that was already on its way", stale)

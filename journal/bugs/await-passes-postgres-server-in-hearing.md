@@ -5,3 +5,5 @@
 - **Cause:** A new server [waits for its clients' testimony](old-disks-lose-writes-unnoticed.md), but counted as healthy once it reached its database.
 - **Fix:** Its description says what it waits for until a batch has passed every check. `status` shows that, and `await` waits.
 - **Test:** `TestAPostgresServerIsHealthyOnlyOnceItServes`.
+
+The fix was taken out to see a test fail, and the tests were run 20 times with the race detector on a busy host.

@@ -5,3 +5,5 @@
 - **Cause:** Nearly full disks refused the new shard map.
 - **Fix:** The map is a [repair](full-managers-strand-returning-node.md), which such disks take. `status` also advises emptying no server while some shard has no leader that it knows of.
 - **Tests:** `TestTheMapFollowsAShardWhileTheManagersDisksAreFull` and `TestNobodyIsToldToEmptyAServerWhileAShardDoesNotAnswer`.
+
+The fix was taken out to see a test fail, and the tests were run 20 times with the race detector on a busy host.

@@ -7,3 +7,5 @@
   Commands, and writes that recur with no fault, are still refused.
 - **Cost:** Faults use up a little of the reserve.
 - **Test:** `TestANewNodeGetsALeaseAndAnOnlyReplicaWhileTheManagersDisksAreFull`.
+
+The fix was taken out to see a test fail, and the tests were run 20 times with the race detector on a busy host.

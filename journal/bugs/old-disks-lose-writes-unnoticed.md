@@ -23,3 +23,6 @@
 - **Tests:** `TestAShardWithOldDisksNeverServes`, `TestEveryLaterLeaderKnowsWhatAShardHasLost`, `TestALeaderThatTheManagersCannotReachIsRemindedByAFollower` and
   `TestTheManagersSpeakForAServerThatIsSilentWhenItsDatabaseGoesBack`. `TestAServerThatLooksReplacedKeepsTheOnlyCopy` relied on the old disks serving, and now accepts the loss first.
   The last second has `TestDisksThatLackOnlyTheCommitsSinceTheLastReminderDoNotServe` and the tests in `internal/store/testimony_test.go`.
+
+The tests of the last fix that start servers were seen to fail without it, where they show a loss, and were run 20 times with the race detector on a busy host.
+Those runs showed three faults in the tests: a fake connection that ignored deadlines, a client that never learned of a new leader, and a write that was rightly in doubt across a generation.

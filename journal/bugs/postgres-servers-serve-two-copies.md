@@ -18,3 +18,6 @@
 - **What no lease can tell:** A copy that takes over from a server which nobody reaches looks just like a failover. The writes that only that server confirmed are noticed when it, or one of its clients, reaches the others.
 - **Tests:** `TestAServerDoesNotServeACopyWhileAnotherUsesTheOriginal`, `TestACopyIsNotResumedWhileAServerIsSilent`, `TestServersThatAreCutApartDoNotServeTwoDatabases`,
   `TestAServerThatOnlyClientsReachStopsBeforeACopyServes` and `TestAnUmpireLetsEveryLeaseEndBeforeItGrantsAnotherDatabase`.
+
+The tests of the last fix that start servers were seen to fail without it, where they show a loss, and were run 20 times with the race detector on a busy host.
+In a later series, at a load of 250, PostgreSQL itself often took over a minute to start, which fails any test that copies or restarts it.

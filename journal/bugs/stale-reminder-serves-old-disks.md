@@ -8,3 +8,5 @@
 - **Cost:** While the managers have no leader, a shard that changes its own, or whose database restarts, waits for them.
 - **A wrong turn:** The first fix asked for a fresh reminder only in a new term. But a leader that was paused can go on in its own term, if the others' disks are from that.
 - **Tests:** `TestAStaleReminderDoesNotVouchForOldDisks` and `TestALeaderThatWasPausedNeedsANewReminder`. The tests' stand-in for the managers now goes on reminding, as they do.
+
+The fix was taken out to see a test fail, and the tests were run 20 times with the race detector on a busy host.

@@ -3,17 +3,29 @@ package kv
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 func TestAWitnessUsesNoServerThatHasGoneBackToThePreviousRelease(t *testing.T) {
 	t.Parallel()
+	must.Pass(t, readAfterADowngrade(t, false))
+}
+
+func TestANewClientUsesNoServerThatHasGoneBackToThePreviousRelease(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "snapshot-with-old-binary-serves", readAfterADowngrade(t, true))
+}
+
+// readAfterADowngrade gives an error if a client is served by rows of the previous release.
+func readAfterADowngrade(t *testing.T, restarted bool) error {
 	credential := must.Have(must.Have(pki.NewAuthority())(t).Issue(pki.Store, "test"))(t)
 	ctx, giveUp := context.WithCancel(t.Context())
 	defer giveUp()
@@ -35,8 +47,13 @@ func TestAWitnessUsesNoServerThatHasGoneBackToThePreviousRelease(t *testing.T) {
 	confirmed := Answer{Record: Record{Revision: 1}, Mark: Mark{Clock: 1, Time: 1}}
 	client.SetMap(&Map{Epoch: 1, Shards: [][]string{start(Description{Stopwatch: Stopwatch()}, confirmed)}})
 	must.Have(client.Get(ctx, key))(t)
+	if restarted {
+		client = NewClient(client.dialer, 2)
+		defer client.Close()
+	}
 	client.SetMap(&Map{Epoch: 2, Shards: [][]string{start(Description{}, Answer{})}})
 	if got, err := client.Get(ctx, key); !errors.Is(err, outcome.ErrRefused) {
-		t.Errorf("the old rows gave %+v, %v", got, err)
+		return errors.Join(fmt.Errorf("the old rows gave %+v", got), err)
 	}
+	return nil
 }
