@@ -19,6 +19,7 @@ func TestAGenerationBeginsInTheDatabaseToWhichTheAddressNowLeads(t *testing.T) {
 	target.Store(copied.Address)
 
 	c.manager.Reconnect(t.Context(), new(kv.DiscoverTopology(c.shards, c.manager.Inspector(t.Context()))))
+	must.Pass(t, original.Await("SELECT count(*) = 0 FROM pg_stat_activity WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()"))
 	c.resume(0)
 	must.Eventually(t, "a write is confirmed", func() bool { return confirms(t, client, kv.RetryTimeout) })
 	original.Crash()

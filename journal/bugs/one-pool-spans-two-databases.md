@@ -6,3 +6,6 @@
 - **Fix:** Before a generation begins, the managers have every PostgreSQL server reconnect, and look at the shards again. A server also drops its other connections when one shows another database.
 - **Cost:** A command that begins a generation takes up to 2 s longer while such a server is silent.
 - **Test:** `TestAGenerationBeginsInTheDatabaseToWhichTheAddressNowLeads`.
+
+The first draft of the test passed without the fix, since the pools grew into the copy by chance. It now requires that no connection stays with the original.
+That was seen to fail without the fix, and was run 20 times with the race detector.
