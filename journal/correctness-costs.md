@@ -156,4 +156,27 @@ Three runs each of 31b38d3b and 3714eaeb, in turn, on 4 cores of an idle host. T
 | Its p99, ms | 21 and 31; 19 and 15; 18 and 20 | 19 and 31; 84 and 90; 18 and 20 |
 
 A local call costs about 8 ns more, and 20 with a value. One run's p99 is four times the others. Its cores waited a second for the host's, against
-0.2 at most in the rest, but that is not proved to be the cause. The other differences are within the spread. Later fixes were not timed.
+0.2 at most in the rest, but that is not proved to be the cause. The other differences are within the spread.
+
+The next fixes include the clients' testimony and the stricter rules for transactions. These are three runs each of 3714eaeb and 35e779d2, made in the same way.
+The bookings are each run's second step. The store's rows are `storeload -rate 20000 -duration 6s`, on all 32 cores.
+
+| | before | after |
+| --- | --- | --- |
+| A local call | 89, 61, 62 | 95, 54, 58 |
+| With a value | 193, 146, 137 | 181, 139, 150 |
+| With metadata | 680, 624, 525 | 694, 456, 526 |
+| With a context that can be cancelled | 2,441, 2,189, 2,016 | 2,472, 1,920, 1,825 |
+| A remote call over a pipe | 10,633, 11,293, 9,612 | 12,162, 10,754, 10,763 |
+| A request to a busy route | 29,215, 30,044, 21,022 | 24,191, 21,393, 20,816 |
+| A request to a rare route | 217,816, 187,172, 181,801 | 185,879, 188,077, 172,185 |
+| `Get` | 6,958, 7,063, 4,719 | 5,706, 5,215, 4,353 |
+| `Put` | 11,901, 10,512, 9,274 | 9,660, 8,458, 7,556 |
+| `Update` | 10,620, 10,046, 10,481 | 11,372, 8,082, 7,333 |
+| The embedded store's p50, ms | 2.8, 2.7, 2.6 | 2.6, 2.6, 2.4 |
+| Its packets for an operation | 2.17, 2.18, 2.16 | 2.19, 2.21, 2.19 |
+| A booking's CPU, µs | 997, 1,041, 1,123 | 1,069, 1,078, 989 |
+| Its p50, ms | 7.1, 10.6, 13.1 | 11.4, 9.1, 7.8 |
+| Its p99, ms | 17, 32, 31 | 28, 22, 22 |
+
+The store sends about 1% more packets. The other differences are within the spread. The lease on a PostgreSQL database was not timed, nor any later fix.
