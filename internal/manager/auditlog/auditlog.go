@@ -26,8 +26,11 @@ func Begin(state replica.Getter, entry admin.AuditEntry) (uint64, []records.Writ
 	if len(entry.Command) > admin.MaxCommandLine {
 		return 0, nil, fmt.Errorf("the audit log takes commands of up to %d bytes", admin.MaxCommandLine)
 	}
+	if entry.Run == 0 {
+		return add(state, entry)
+	}
 	// A command that ran without a leader gives its words last.
-	if found, err := ofRun(state, entry); err == nil && found.Run != 0 && found.Command == "" && found.Result == "" {
+	if found, err := ofRun(state, entry); err == nil && found.Number != 0 && found.Command == "" && found.Result == "" {
 		found.Command = entry.Command
 		return found.Number, []records.Write{write(found)}, nil
 	}
