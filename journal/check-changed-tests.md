@@ -39,3 +39,50 @@ faults last no less than before. No expected failure may pass unseen. The transa
 check that the lost call arrives gets no second try.
 
 The other changes add cases, or fit a fixture to a new signature or rule, and keep their assertions.
+
+## Tests that changed after ab91f41c
+
+These verdicts are model-labelled too. Another model, which wrote none of the changes, read every change to an existing test, workload or script
+from ab91f41c to LAST. No fault test's limit or seed was changed. Every sabotage patch still applies, but none was run.
+
+### Weaker, and made strict again
+
+| Test | What it lost | Remedy |
+| --- | --- | --- |
+| `TestTheManagersSpeakForAServerThatIsSilentWhenItsDatabaseGoesBack` | It asked for refusals at once, when a starting server refuses whatever the rule | It now also tries for longer than any lease |
+| `TestASteadyRateStaysSteadyAfterAChangeOfLeader` | It tells the meter which report is the first, so nothing checked the manager's choice | `TestANewLeaderTakesNoRateFromANodesFirstReport`, which failed for a mutant that counts that report |
+| `TestAnIndexIsFilledAgainOnceAnEnumIsRespelled` | It expects a refill at every deploy, which is the new rule. So nothing showed that an enum can keep its index | `TestAnIndexOfAStableEnumIsNotFilledAgain` |
+
+### Eased
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| The sabotage `no-sync` | A shard that stops as having gone back in time counts as catching it | The old rule was outdated, since the shard may stop before a client sees the loss. The test must still fail. But this patch no longer shows that the clients' check notices lost writes |
+| The tests of automatic rollbacks, and the audit's flaky build | They add a text, or use a flag, where they replaced a text | The old ones required the bug, since a replaced text may be a key. Their former kinds of input must now be refused, and then rolled back by hand. **The product does less:** such a bad release serves until an operator acts |
+| `TestAReaderTestifiesForAWriterThatHasGone` | Its last write may be tried again | Right, since a write may be in doubt as a generation begins. Testimony that still counted would stop the shard for good |
+| `TestManyClientsThatConnectAtOnceAreNotRefused` | Four cases in place of 25, to save time | It keeps the seed and both jitters that showed the bug. Its clock is simulated, and it passed 300 runs at 1, 3 and 14 threads |
+
+### Another rule, checked as strictly
+
+| Test | Verdict |
+| --- | --- |
+| `TestAnHonestRetryIsReplayedHoweverItTravels` | It required the bug for an undeclared header. Another test requires that header to be refused |
+| `TestTwoHostsThatRedirectToEachOtherEachRunOnce` | It uses 308. `TestAKeyedPutRunsOnceAcrossHosts` requires one run after a 307 |
+| `TestUpdatesAndBlindWritesSideBySideCommit` | A `Put` after other goroutines' `Update`s must now fail, since it may hold one's result. Blind writes must still commit |
+| `TestServersThatAreCutApartDoNotServeTwoDatabases` | Either database may win, since neither lacks a write. The other must answer no read and confirm no write, which is stricter |
+| `TestACopyOfTheClusterThatKeepsItsStoresNumberHidesNoInstant` | Its writers take turns as shippers do. `TestATwinOfTheStoreLeavesTheBackupToTheOriginal` has real servers |
+| `TestTheFirstSecondsOfAnAddedShardCanBeRestored` | It moved to the managers, and checks every 10 ms in place of one instant |
+| Restores at new addresses | They add `--take-over`, and one requires the refusal without it |
+| `TestGatewaysHearLateFromFollowers` | The old one wrongly took the leader for fixed. Its faults and limits are the same, and hit the true followers |
+| `TestAStaleReminderDoesNotVouchForOldDisks` | The first form was wrong: its servers stopped one by one, so the third could take the lead while one still had a fresh reminder to lend. It failed once in this review. They now stop before the wait |
+| The other tests of reminders | Reminders repeat, as the managers' do. Their writers leave, so only the managers can stop the shard |
+| Tests of working beside v0.6.0 | Two tests and four rows went with their code. `TestALinkUsesNoServerOfAnotherShard` keeps "another store" in today's form |
+
+The other changes add cases, turn an expected failure into an ordinary test, or fit a fixture to a new signature, and keep their assertions.
+
+### A tester's changes to its checker of clients' records
+
+- **A conflict of a `TakeOrAbort` beside a `Give` is no bug.** A shortage is a read of the counter, and a `Give` that commits first may end it. Without the abort the counter would be falsely short.
+  In three records, 21 answers needed this excuse, and each counter could have been short then. The excuse as written does not ask for that, so it is wider than it should be.
+- **Twenty steps that missed a sibling's write showed a bug.** A call that was already running in another process did not see a `Put` or `Give` that had returned, and the transaction committed.
+  A small program showed that 50 times of 50 for each, and never with `Flush` or with the write before the call. f4ac9de0 fixes it.
