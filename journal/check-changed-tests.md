@@ -43,7 +43,7 @@ The other changes add cases, or fit a fixture to a new signature or rule, and ke
 ## Tests that changed after ab91f41c
 
 These verdicts are model-labelled too. Another model, which wrote none of the changes, read every change to an existing test, workload or script
-from ab91f41c to LAST. No fault test's limit or seed was changed. Every sabotage patch still applies, but none was run.
+from ab91f41c to 626463c9. No fault test's limit or seed was changed. Every sabotage patch applies, but none was run.
 
 ### Weaker, and made strict again
 
@@ -60,7 +60,7 @@ from ab91f41c to LAST. No fault test's limit or seed was changed. Every sabotage
 | The sabotage `no-sync` | A shard that stops as having gone back in time counts as catching it | The old rule was outdated, since the shard may stop before a client sees the loss. The test must still fail. But this patch no longer shows that the clients' check notices lost writes |
 | The tests of automatic rollbacks, and the audit's flaky build | They add a text, or use a flag, where they replaced a text | The old ones required the bug, since a replaced text may be a key. Their former kinds of input must now be refused, and then rolled back by hand. **The product does less:** such a bad release serves until an operator acts |
 | `TestAReaderTestifiesForAWriterThatHasGone` | Its last write may be tried again | Right, since a write may be in doubt as a generation begins. Testimony that still counted would stop the shard for good |
-| `TestManyClientsThatConnectAtOnceAreNotRefused` | Four cases in place of 25, to save time | It keeps the seed and both jitters that showed the bug. Its clock is simulated, and it passed 300 runs at 1, 3 and 14 threads |
+| `TestManyClientsThatConnectAtOnceAreNotRefused` | Four cases in place of 25, to save time | It keeps the seed and both jitters that showed the bug. Its clock is simulated, and it passed 100 runs at each of 1, 3 and 14 threads |
 
 ### Another rule, checked as strictly
 
@@ -68,7 +68,7 @@ from ab91f41c to LAST. No fault test's limit or seed was changed. Every sabotage
 | --- | --- |
 | `TestAnHonestRetryIsReplayedHoweverItTravels` | It required the bug for an undeclared header. Another test requires that header to be refused |
 | `TestTwoHostsThatRedirectToEachOtherEachRunOnce` | It uses 308. `TestAKeyedPutRunsOnceAcrossHosts` requires one run after a 307 |
-| `TestUpdatesAndBlindWritesSideBySideCommit` | A `Put` after other goroutines' `Update`s must now fail, since it may hold one's result. Blind writes must still commit |
+| `TestUpdatesAndBlindWritesSideBySideCommit` | A `Put` after other goroutines' `Update`s must now fail, since it may hold one's result. Blind writes side by side must still commit. `TestAReadAfterAPutMakesNoTurn` requires the refusal of the last `Put` without its new read |
 | `TestServersThatAreCutApartDoNotServeTwoDatabases` | Either database may win, since neither lacks a write. The other must answer no read and confirm no write, which is stricter |
 | `TestACopyOfTheClusterThatKeepsItsStoresNumberHidesNoInstant` | Its writers take turns as shippers do. `TestATwinOfTheStoreLeavesTheBackupToTheOriginal` has real servers |
 | `TestTheFirstSecondsOfAnAddedShardCanBeRestored` | It moved to the managers, and checks every 10 ms in place of one instant |
@@ -85,4 +85,10 @@ The other changes add cases, turn an expected failure into an ordinary test, or 
 - **A conflict of a `TakeOrAbort` beside a `Give` is no bug.** A shortage is a read of the counter, and a `Give` that commits first may end it. Without the abort the counter would be falsely short.
   In three records, 21 answers needed this excuse, and each counter could have been short then. The excuse as written does not ask for that, so it is wider than it should be.
 - **Twenty steps that missed a sibling's write showed a bug.** A call that was already running in another process did not see a `Put` or `Give` that had returned, and the transaction committed.
-  A small program showed that 50 times of 50 for each, and never with `Flush` or with the write before the call. f4ac9de0 fixes it.
+  A small program showed that 50 times of 50 for each, and never with `Flush` or with the write before the call. Since f4ac9de0 the program passes.
+
+### New tests
+
+The same model read the tests that were added after 2ea813d7, for ways to fail by chance. It ran the doubtful ones on three busy cores, most of them 20 times,
+and some slow ones fewer. Only the first form of the stale reminder's test failed. `TestGuideWithTheUnitsRestrictionsAndEachProxy` skips without root and mount namespaces, even in CI,
+and `TestProcessOneSaysWhatKilledItsServer` skips without user namespaces.
