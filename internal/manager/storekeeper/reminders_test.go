@@ -3,7 +3,6 @@ package storekeeper
 import (
 	"testing"
 
-	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
@@ -13,11 +12,15 @@ func TestClientsAreRelievedOnlyOfCommitsThatTheManagersHaveLogged(t *testing.T) 
 	w.serve(present)
 	pool := kv.NewPool(w.dialer(pki.Process))
 	defer pool.Close()
+	var told kv.Mark
 	w.leadUntil("the server is reminded of a commit that is not logged", func(*Keeper) bool {
-		reminder, _ := w.client.Recall(t.Context(), w.address)
-		return reminder.Seen.After(logged)
+		reminder, err := w.client.Recall(t.Context(), w.address)
+		if err == nil {
+			told, err = kv.OpSeen.CallPooled(t.Context(), pool, w.address, struct{}{})
+		}
+		return err == nil && reminder.Seen.After(logged)
 	})
-	if told := must.Have(kv.OpSeen.CallPooled(t.Context(), pool, w.address, struct{}{}))(t); told.Time != logged.Time {
+	if told.Time != logged.Time {
 		t.Errorf("a client is told of %+v, and the log had %+v", told, logged)
 	}
 }
