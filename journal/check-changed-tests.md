@@ -43,7 +43,7 @@ The other changes add cases, or fit a fixture to a new signature or rule, and ke
 ## Tests that changed after ab91f41c
 
 These verdicts are model-labelled too. Another model, which wrote none of the changes, read every change to an existing test, workload or script
-from ab91f41c to 626463c9. No fault test's limit or seed was changed. Every sabotage patch applies, but none was run.
+from ab91f41c to 937129c2. No fault test's limit or seed was changed. Every sabotage patch applies, but none was run.
 
 ### Weaker, and made strict again
 
