@@ -12,6 +12,7 @@ The same load then drew no refusal.
 **A second fix.** That learning takes about a second for each 50 ms of jitter, so 128 such callers who began at once still had about 200 requests refused.
 The machine's own queue keeps packets in order, and a jittery network does not. So a handshake that the one before it has overtaken now raises the allowance at once, by up to 15 ms, and ends the run of late ones.
 The first form took any sudden rise for that, and so missed storms in four tests. The lateness must have fallen just before.
+Connections that are accepted in one batch do not count, as `TestHandshakesThatAreAcceptedInBatchesHideNoStorm` shows. So a very busy node may still learn only slowly.
 
 **Cost.** In three traced storms, the allowance was at most 4 ms when the gateway began to refuse.
 
