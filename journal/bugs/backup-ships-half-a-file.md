@@ -6,3 +6,5 @@
 - **Fix:** A shard ships nothing while it is held, and says so. An instant within a file's restore is refused, in backups of v0.7.0 too.
 - **Cost:** None.
 - **Test:** `TestTheBackupPassesOverARestoreFromAFile`.
+
+The latest fix's test failed without it, and passed 20 times under the race detector beside a CPU load.

@@ -6,3 +6,5 @@
 - **Fix:** An object is also damaged if five reads break off, stall or get a server's or disk's error, the label can then be read, and a sixth fails too. Every reader goes by that rule.
 - **Cost:** A link that is bad enough can cause a needless base.
 - **Test:** `TestAnObjectThatNeverArrivesWholeIsDamaged`.
+
+The latest fix's test failed without it, and passed 20 times under the race detector beside a CPU load.

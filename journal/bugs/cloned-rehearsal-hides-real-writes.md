@@ -8,3 +8,5 @@
 - **Test:** `TestAShardKeepsTheTargetFromItsOwnSnapshot` and `TestAShardThatIsResumedFromItsFormerDisksHidesNoHistory`.
 - **What cannot be told apart:** The real cluster is stopped, and its snapshots are started first. That is a restart of the real cluster, in every byte. The real one then
   counts as the copy when it returns, and its `status` says so.
+
+The first test failed with the rule removed, and each passed 20 times under the race detector on busy cores.

@@ -7,3 +7,5 @@
 - **Cost:** Such a member looks the names up, for at most a second, each time that it meets other managers.
 - **Test:** `TestAFileMayBeCorrectedWithHostNames`.
 - **Notes:** An unchanged list whose names now lead to other managers is still no correction, since a rehearsal may run on hosts that the managers have left. The error says which file to delete.
+
+The latest fix's test failed without it, and passed 20 times under the race detector beside a CPU load.

@@ -9,3 +9,5 @@
 - **Test:** `TestTheFirstSecondsOfAnAddedShardCanBeRestored` now runs the managers, and failed without the fix. `TestAGenerationWaitsOnlyForABaseThatIsComing` has the rule.
   `TestTheFirstSecondsOfAGenerationCanBeRestored` passed without the fix too, since an empty shard's base takes less than a lease.
 - **What stays:** A target that is down when a base is due, or for longer than the log can be kept, leaves a gap. The manual gives that limit, and `status` shows it.
+
+The new tests passed 20 times under the race detector on busy cores.

@@ -21,3 +21,5 @@
 - **Notes:** Healing, vacating and drains needed no change, as `TestOlderManagersTakeNothingFromTheStore` and `TestALateOrderVacatesNoLaterState` show. Erasures
   are covered by `TestRestoredManagersLearnThatANameWasErasedAndUsedAgain`. Settings go back with the build, and nothing but the lost log held the
   later ones.
+
+The new tests passed 20 times under the race detector on busy cores.

@@ -10,3 +10,5 @@
 - **Test:** `TestAStoreThatIsTakenBackKeepsItsLongerExpiry`.
 - **Second fix:** The new version usually began to start before the seals were read. It was then dropped with "deploy again", and nothing served. Now the
   build is queued again under the next number. The same test requires it to serve, and failed without that.
+
+The new tests passed 20 times under the race detector on busy cores.

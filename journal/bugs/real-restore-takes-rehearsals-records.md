@@ -6,3 +6,5 @@
 - **Fix:** `restore store` and `restore table` mark the turns that follow their own cluster's, before they list the backup.
 - **Cost:** They fail if such a mark is due and the target cannot be written.
 - **Test:** `TestManagersThatHaveLostTheirStoreStillOutliveARehearsal`.
+
+The first test failed with the rule removed, and each passed 20 times under the race detector on busy cores.

@@ -21,3 +21,5 @@
 that relies on a token could ask that majority before it grants leases. It has not been built.
 
 **Also seen, and open.** When the old pair met the recovered third manager on real processes, nothing committed, and the advised `recover` timed out.
+
+`TestAMemberRefusesALeaderThatLacksARecovery` failed with the rule removed, and passed 20 times under the race detector. The test in e2e takes 48 s, so a run of 20 was cut short, with no failure.

@@ -6,3 +6,5 @@
 - **Fix:** Both do now, and the command and `status` show the error.
 - **Cost:** The operator must empty the managers, and restore them again.
 - **Test:** `TestAnOutdatedListLeadsToNoOtherCluster`.
+
+The first test failed with the rule removed, and each passed 20 times under the race detector on busy cores.

@@ -22,3 +22,5 @@ The managers or the target could pass the time on, but a shard may be cut off fr
 
 **A fix left to try.** A model that reviewed this argument refuted it on paper. Every write comes from a node that holds a lease, so the lease could carry the managers'
 time, and each write could carry that to its shard. It has not been built.
+
+The new tests passed 20 times under the race detector on busy cores.

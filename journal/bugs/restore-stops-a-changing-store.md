@@ -6,3 +6,5 @@
 - **Fix:** The command sends that map. The managers refuse to stop or replace the shards if theirs differs, or if a seat is changing hands.
 - **Cost:** A restore is refused in the middle of a `replace`. A `replace` is not refused during a restore, since it may be the only way to get every server running.
 - **Test:** `TestARestoreStopsNoStoreWhoseShardsHaveChanged`.
+
+The latest fix's test failed without it, and passed 20 times under the race detector beside a CPU load.

@@ -11,3 +11,5 @@
 - **What cannot be told apart:** The store is silent, and a server with a store token asks to join. In one history every disk is lost, and the store cannot be restored
   until that server has joined. In the other the store is only cut off, and the token was revoked. So store tokens are taken after 3 s.
   Empty managers likewise take any admin's certificate, since they know nothing until one of those has restored them.
+
+The latest fix's test failed without it, and passed 20 times under the race detector beside a CPU load.

@@ -6,3 +6,5 @@
 - **Fix:** A member also remembers the lineages of the clusters that were replaced in place, and follows their heirs.
 - **Cost:** None.
 - **Test:** `TestAnHeirTakesOverFromASecondBootstrap`.
+
+The latest fix's test failed without it, and passed 20 times under the race detector beside a CPU load.

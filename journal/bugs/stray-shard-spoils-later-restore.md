@@ -15,3 +15,5 @@
 **Second fix.** A model testing the upgrade found that instants from v0.7.0, which noted no generations, were still spoilt: `restore table` lacked 69 records. A restore now also
 goes by the fetched rows. It leaves out a shard of an earlier generation that the latest one's map lacks. It refuses one that the map has, if that missed the others' restore.
 `TestAStrayShardSpoilsNoBackupThatLacksNotes` failed without it.
+
+The new tests passed 20 times under the race detector on busy cores.

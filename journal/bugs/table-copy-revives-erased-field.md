@@ -8,3 +8,5 @@
   a record. To hide them in `export` was rejected, since they would stay in the store and its backups.
 - **Cost:** An erasure also takes the same path out of a copied record of an earlier schema. It cannot follow a value that a conversion gave another name.
 - **Test:** `TestACopyTakesTheLaterErasuresOfItsTable` and `TestACopyLeavesOutWhatItsTableHasErased`.
+
+The latest fix's test failed without it, and passed 20 times under the race detector beside a CPU load.

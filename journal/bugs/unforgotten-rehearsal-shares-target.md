@@ -18,3 +18,5 @@
 - **What is no rehearsal:** If the real managers and store are both lost before it sees the copy's turn, then the copy is a restore in place of a lost cluster, and keeps the target.
 - **On real processes:** With the real cluster paused while a twin in another network namespace was restored and written to, a later restore had only the real records.
   That run showed that the doubt about a restored plan hid a shard's own problem in `status`. `TestADoubtedPlanHidesNoFailureOfTheBackup` covers that.
+
+The tests outside e2e failed with the rules removed, and passed 20 times under the race detector beside a CPU load. The one in e2e passed, but ran fewer times, and not without the fix.

@@ -8,3 +8,5 @@
 - **Test:** `TestAnUpgradedServerPrefersTheManagersInItsFile`.
 - **What cannot be told apart:** No listed manager leads for 6 s, and the remembered ones do. Either the managers have moved, or they are down beside such a rehearsal.
   v0.7.0 saved nothing that tells which, so the upgrade's steps say to stop the rehearsal.
+
+The latest fix's test failed without it, and passed 20 times under the race detector beside a CPU load.
