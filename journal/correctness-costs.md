@@ -179,4 +179,12 @@ The bookings are each run's second step. The store's rows are `storeload -rate 2
 | Its p50, ms | 7.1, 10.6, 13.1 | 11.4, 9.1, 7.8 |
 | Its p99, ms | 17, 32, 31 | 28, 22, 22 |
 
-The store sends about 1% more packets. The other differences are within the spread. The lease on a PostgreSQL database was not timed, nor any later fix.
+The store sends about 1% more packets. The other differences are within the spread.
+No benchmark isolates a remote method that makes many writes in a transaction, which now go one by one.
+
+The lease on a PostgreSQL database was timed with `storeload -engine postgres -rate 2000 -duration 8s`, at 2ea813d7 and f8091a89 in turn. It shows no cost.
+
+| | p50, ms | p99, ms | CPU an operation, µs |
+| --- | --- | --- | --- |
+| Before | 5.5, 5.3, 5.3 | 8.2, 8.4, 8.1 | 570, 566, 566 |
+| After | 5.9, 5.2, 4.8 | 8.8, 7.6, 7.6 | 569, 573, 559 |
