@@ -202,7 +202,7 @@ func (h *history) check(b *shard.Batch, known evidence) error {
 		// The last commit was to a shard that this empty one has replaced. Its time still matters if a dump is being loaded.
 		h.last.Store(&kv.Mark{Time: known.own.Time})
 		h.reminders.expected.Store(false)
-		h.hearing.until.Store(0)
+		h.hearing.until.Store(nil)
 	}
 	b.CheckHistory(append(called.commits, known.commitsFor(b.View)...)...)
 	if called.rival != "" && !b.Stopped() {

@@ -18,8 +18,8 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
-	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/base/metrics"
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/store/engine"
@@ -171,7 +171,7 @@ func usedPostgres(dir string) bool {
 func (s *server) serve(ctx context.Context, listener *rpc.Server, socket net.Listener) (err error) {
 	work, stop := context.WithCancel(context.WithoutCancel(ctx))
 	s.working = work
-	s.history.hearing.until.Store(int64(clock.Now().Add(kv.TestifyWithin)))
+	s.history.hearing.until.Store(new(time.Now().Add(kv.TestifyWithin)))
 	var loops, others sync.WaitGroup
 	loops.Go(func() { s.runWrites(work) })
 	for range readers {

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/store/kv"
@@ -16,15 +15,19 @@ var errHearing = outcome.Refused("this server has just started, and waits to hea
 
 // A hearing holds what clients have told a server of its shard's history; see kv.Testimony.
 type hearing struct {
-	// until is the clock.Time before which the server does not serve the rows that it started with.
-	until atomic.Int64
+	// until, if set, is the time before which the server does not serve the rows that it started with.
+	// It is no clock.Time, since a machine hears nobody while it is suspended.
+	until atomic.Pointer[time.Time]
 
 	mu sync.Mutex
 	// unchecked has the commits against which no batch has been committed yet.
 	unchecked kv.Testimony
 }
 
-func (h *hearing) open() bool { return int64(clock.Now()) < h.until.Load() }
+func (h *hearing) open() bool {
+	until := h.until.Load()
+	return until != nil && time.Now().Before(*until)
+}
 
 func (h *hearing) take(told kv.Testimony) {
 	h.mu.Lock()
@@ -51,7 +54,7 @@ func (s *server) shortenHearing(ctx context.Context) {
 	const askEvery = 50 * time.Millisecond
 	for h := &s.history.hearing; h.open() && sleep.For(ctx, askEvery); {
 		if _, err := s.forwarder.await(ctx, kv.Testimony{Commits: h.commits()}); err == nil {
-			h.until.Store(0)
+			h.until.Store(nil)
 		}
 	}
 }

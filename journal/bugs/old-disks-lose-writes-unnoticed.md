@@ -20,6 +20,8 @@
 - **Weighed, and not built:** The instant in an answer cannot stand for its commit, since it may be that of a batch which rightly never committed.
   Logging each commit with the managers before it is confirmed would put them on every write's path.
 - **A wrong turn:** The first draft stored why a shard had stopped in a new flag, which a server of v0.7.0 beside it could not have read.
+- **Another:** The 2 s were first counted on the clock of leases, which runs on through a suspend, when no client can be heard. The store's simulation does not fake
+  that clock, so seven of its runs found a shard that still waited after 10 simulated seconds. They are now counted by package `time`.
 - **Tests:** `TestAShardWithOldDisksNeverServes`, `TestEveryLaterLeaderKnowsWhatAShardHasLost`, `TestALeaderThatTheManagersCannotReachIsRemindedByAFollower` and
   `TestTheManagersSpeakForAServerThatIsSilentWhenItsDatabaseGoesBack`. `TestAServerThatLooksReplacedKeepsTheOnlyCopy` relied on the old disks serving, and now accepts the loss first.
   The last second has `TestDisksThatLackOnlyTheCommitsSinceTheLastReminderDoNotServe` and the tests in `internal/store/testimony_test.go`.
