@@ -1,8 +1,10 @@
 package manager_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -41,6 +43,7 @@ type cluster struct {
 	dirs       map[string]string
 	stops      map[string]func()
 	puppets    []*puppet
+	printed    io.Writer // if set, gets the servers' output in place of the test's
 }
 
 // newCluster starts nothing.
@@ -97,7 +100,7 @@ func (c *cluster) start(work func(context.Context)) (stop func()) {
 }
 
 func (c *cluster) logger(address string) *slog.Logger {
-	return slog.New(slog.NewTextHandler(c.Output(), nil)).With("server", address)
+	return slog.New(slog.NewTextHandler(cmp.Or(c.printed, c.Output()), nil)).With("server", address)
 }
 
 // startManager starts one on the disk that it had before, if any.

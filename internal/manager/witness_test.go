@@ -22,12 +22,19 @@ func (c *cluster) startStore(address string, replicas ...string) (stop func()) {
 }
 
 func (c *cluster) startStoreIn(dir, address string, replicas ...string) (stop func()) {
+	return c.runStore(c.storeConfig(dir, address, replicas...))
+}
+
+func (c *cluster) storeConfig(dir, address string, replicas ...string) store.Config {
 	dialer := c.dialer(pki.Store)
-	config := store.Config{
+	return store.Config{
 		Address: address, Replicas: append([]string{address}, replicas...), Dir: filepath.Join(dir, "shard"), Dialer: dialer, Credential: dialer.Credential,
 		CacheBytes: 8 << 20, Logger: c.logger(address), Metrics: new(metrics.Registry), Listener: c.listen(address),
 		Register: must(enrol.OpenBlocklist(dir, dialer.Credential))(c.T).Serve,
 	}
+}
+
+func (c *cluster) runStore(config store.Config) (stop func()) {
 	return c.start(func(ctx context.Context) { _ = store.Run(ctx, config) })
 }
 

@@ -32,3 +32,5 @@ These are commits in 4 s of simulated time, on the store in memory, with 2 ms af
 A note outlasts its wait, so the waits of reads and takes that are over can still look like a cycle.
 
 **Test.** `TestAChainOfWaitsIsNoDeadlock`, which was an expected failure, and `TestACycleOfWaitsIsBrokenAtOnce`. Both passed 20 runs with the race detector.
+
+**Expected failure.** `TestAChainOfWaitsIsNoDeadlockJustAfterARealOne` shows that a chain is broken just after a real deadlock. It did so in 20 of 20 runs with the race detector, beside a CPU load.

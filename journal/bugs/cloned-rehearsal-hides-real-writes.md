@@ -10,3 +10,5 @@
   counts as the copy when it returns, and its `status` says so.
 
 The first test failed with the rule removed, and each passed 20 times under the race detector on busy cores.
+
+**Expected failure.** `TestAShardKeepsTheTargetFromASnapshotThatShipsFirst` shows that a clone which ships first takes the target. It did so in 20 of 20 runs with the race detector, beside a CPU load.

@@ -9,3 +9,5 @@
 - **Cost:** One atomic load for each response.
 - **What remains:** HTTP/2 connections that are never idle for a second are not closed, so that many of them keep new clients waiting. The node keeps its own descriptors.
 - **Tests:** `TestClientsGetOnlyTheirShareOfTheDescriptorsAndAllAreAnswered` failed without the limit. It and `TestAConnectionCountsUntilItClosesHoweverItIsServed` passed 20 runs beside a CPU load.
+
+**Expected failure.** `TestBusyHTTP2ConnectionsMakeRoomForANewClient` shows that busy HTTP/2 connections keep a new client waiting. It did so in 20 of 20 runs with the race detector, beside a CPU load.

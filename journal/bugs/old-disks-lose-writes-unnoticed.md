@@ -28,3 +28,5 @@
 
 The tests of the last fix that start servers were seen to fail without it, where they show a loss, and were run 20 times with the race detector on a busy host.
 Those runs showed three faults in the tests: a fake connection that ignored deadlines, a client that never learned of a new leader, and a write that was rightly in doubt across a generation.
+
+**Expected failure.** `TestOldDisksDoNotServeWhileTheirOnlyWitnessIsCutOff` shows that a confirmed record reads as absent until its client returns. It did so in 20 of 20 runs with the race detector, beside a CPU load.

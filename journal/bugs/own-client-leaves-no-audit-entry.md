@@ -7,3 +7,5 @@
 - **Without managers:** The leader's own commands fail if they cannot be logged. Other servers print the deed, go on after a second, and keep trying to report it. If one stops first, only its output has the deed. Refusing would end backups, logs and recoveries just when they are needed.
 - **Cost:** One more commit of the managers for each kind of request in a command. A leader of v0.7.0 takes no reports, and drops the deeds of an entry that it ends.
 - **Tests:** `TestAClientOfOnesOwnLeavesAnAuditEntry`, which was seen to fail without the fix, and `TestADeedWaitsForItsEntryUnlessTheManagersAreAway`. Each passed 20 times under load.
+
+**Expected failure.** `TestAReadWithoutManagersIsAuditedThoughItsServerRestarts` shows that a deed is never logged if its server stops before the managers return. It did so in 20 of 20 runs with the race detector, beside a CPU load.

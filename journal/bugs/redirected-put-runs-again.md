@@ -12,3 +12,5 @@
 
 In one history, middleware answers 308 and does nothing. In the other, the handler writes to a database of its own and then answers 308, which tells the client to send the same request to the other host.
 The runtime sees the same bytes in both. Refusing both would bring back the endless redirect of the first, so it believes the status.
+
+**Expected failure.** `TestWorkOutsideTheStoreIsNotRepeatedAfterAPermanentRedirect` shows the second run of work that the runtime cannot see. It did so in 20 of 20 runs with the race detector, beside a CPU load.

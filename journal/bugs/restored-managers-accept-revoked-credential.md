@@ -13,3 +13,5 @@
   Empty managers likewise take any admin's certificate, since they know nothing until one of those has restored them.
 
 The latest fix's test failed without it, and passed 20 times under the race detector beside a CPU load.
+
+**Expected failure.** `TestRestoredManagersRefuseARevokedStoreTokenWhileTheStoreIsSilent` shows that a revoked store token gets a certificate. It did so in 20 of 20 runs with the race detector, beside a CPU load.

@@ -20,3 +20,5 @@
   That run showed that the doubt about a restored plan hid a shard's own problem in `status`. `TestADoubtedPlanHidesNoFailureOfTheBackup` covers that.
 
 The tests outside e2e failed with the rules removed, and passed 20 times under the race detector beside a CPU load. The one in e2e passed, but ran fewer times, and not without the fix.
+
+**Expected failure.** `TestARehearsalLosesTheTargetEvenIfTheWholeClusterIsLost` shows that a rehearsal keeps the target once the real managers and store are both lost. It did so in 20 of 20 runs with the race detector, beside a CPU load.
