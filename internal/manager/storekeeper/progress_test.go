@@ -33,6 +33,8 @@ type watchedShard struct {
 	shards    *kv.Map
 	log       sync.Map
 	client    *kv.Client
+	// confirm, if set, says whether the manager still leads.
+	confirm func() error
 }
 
 func (w *watchedShard) Get(key []byte) ([]byte, io.Closer, error) {
@@ -77,6 +79,12 @@ func (w *watchedShard) leadUntil(what string, holds func(*Keeper) bool) {
 		Logger: slog.New(slog.DiscardHandler), Dialer: w.dialer(pki.Manager), Notices: new(notice.Board), Changed: new(sleep.Bell),
 		Log: func() replica.Getter { return w }, Upgraded: func() bool { return true },
 		Rollouts: func() *rollout.State { return new(rollout.State) }, Fleet: func() fleet.Snapshot { return fleet.Snapshot{} },
+		Confirm: func(context.Context) error {
+			if w.confirm == nil {
+				return nil
+			}
+			return w.confirm()
+		},
 		Commit: func(writes ...records.Write) error {
 			for _, write := range writes {
 				w.log.Store(write.Key, write.Value)

@@ -2,6 +2,7 @@ package storekeeper
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -33,14 +34,23 @@ func (k *Keeper) remindServers() {
 			k.recallReminders(shards)
 			recalled = true
 		}
+		// A reminder vouches for the time since its stopwatch was read only if this manager has led after that.
+		known := maps.Collect(stopwatches.Range)
+		leads := sync.OnceValue(func() bool {
+			ctx, cancel := context.WithTimeout(k.ctx, tellFor)
+			defer cancel()
+			return k.leader.Confirm(ctx) == nil
+		})
 		for _, i := range shards.Present() {
 			for _, address := range shards.Shards[i] {
 				if _, called := busy.LoadOrStore(address, true); !called {
 					calls.Go(func() {
 						defer busy.Delete(address)
-						last, _ := stopwatches.Load(address)
+						if !leads() {
+							return
+						}
 						reminder := k.reminderFor(shards, i)
-						reminder.Since, _ = last.(uint64)
+						reminder.Since, _ = known[address].(uint64)
 						stopwatches.Store(address, k.remind(address, reminder, umpire))
 					})
 				}

@@ -1,6 +1,8 @@
 package storekeeper
 
 import (
+	"errors"
+	"sync/atomic"
 	"testing"
 
 	"github.com/placewell/placewell/internal/store/kv"
@@ -22,5 +24,24 @@ func TestClientsAreRelievedOnlyOfCommitsThatTheManagersHaveLogged(t *testing.T) 
 	})
 	if told.Time != logged.Time {
 		t.Errorf("a client is told of %+v, and the log had %+v", told, logged)
+	}
+}
+
+func TestADeposedManagerVouchesForNoDisk(t *testing.T) {
+	w, present, _, _ := withOldDisk(t)
+	w.serve(present)
+	var rounds atomic.Int32
+	w.confirm = func() error {
+		rounds.Add(1)
+		return errors.New("another manager leads")
+	}
+	var reminder kv.Reminder
+	w.leadUntil("the manager has tried to remind the server", func(*Keeper) bool {
+		var err error
+		reminder, err = w.client.Recall(t.Context(), w.address)
+		return err == nil && (reminder.Since != 0 || rounds.Load() > 3)
+	})
+	if reminder.Since != 0 {
+		t.Errorf("the server has the reminder %+v", reminder)
 	}
 }
