@@ -198,7 +198,7 @@ func (f indexField) appendInOrder(order []byte, value reflect.Value) ([]byte, er
 		return f.appendRespelled(order, value)
 	case f.spelling == verbatim && !isBlank(value):
 		if same, _ := marshalsVerbatim(value); !same && !f.sorts {
-			return f.appendRespelled(append(order, 0, 1), value) // No ordered string begins so.
+			return f.appendAsWritten(order, value)
 		} else if !same {
 			return nil, fmt.Errorf("this %s does not marshal as its own bytes; index a field of a plain type", f.typ)
 		}

@@ -84,6 +84,19 @@ func (f indexField) appendRespelled(buf []byte, v reflect.Value) ([]byte, error)
 	return append(buf, data...), nil
 }
 
+// appendAsWritten appends a verbatim group's value that its methods respell. It shares the group of a string that is written alike.
+func (f indexField) appendAsWritten(buf []byte, v reflect.Value) ([]byte, error) {
+	data, err := f.appendRespelled(nil, v)
+	var written any
+	if err == nil && f.typ.Kind() == reflect.String && cbor.Unmarshal(data, &written) == nil {
+		switch written.(type) {
+		case string, []byte:
+			return f.encode(buf, reflect.ValueOf(written).Convert(f.typ)), nil
+		}
+	}
+	return append(append(buf, 0, 1), data...), err // No ordered string begins so.
+}
+
 // respelledName returns what a respelled group adds to its index's name. So the index is filled
 // again if the zero, which records that lack the field have, means something else.
 func (f indexField) respelledName() (string, error) {

@@ -248,3 +248,26 @@ func TestARollbackPastAChangeOfMethodsFillsTheIndexAgain(t *testing.T) {
 		}
 	}
 }
+
+// A harbourName is stored under its present spelling.
+type harbourName string
+
+func (n harbourName) MarshalBinary() ([]byte, error) {
+	return []byte(strings.Replace(string(n), "Bombay", "Mumbai", 1)), nil
+}
+
+func (n *harbourName) UnmarshalBinary(data []byte) error {
+	*n = harbourName(data)
+	return nil
+}
+
+func TestStringsThatAreWrittenAlikeShareAGroup(t *testing.T) {
+	held, byName := indexedBy[harbourName]()
+	ctx, names := (&harbour{t: t, store: memory.New()}).deploy(held), []harbourName{"Bombay", "Mumbai"}
+	for _, name := range names {
+		must.Pass(t, held.Put(ctx, string(name), cargo[harbourName]{Value: name}))
+	}
+	for _, name := range names {
+		expectListed(ctx, t, byName, name, 2)
+	}
+}
