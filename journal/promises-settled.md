@@ -18,7 +18,7 @@ A model that went through [the promises of v0.7.0](promises.md) again found 52 s
 | GAP-117 | The HAProxy file had no timeout for its checks. | It has one of 3 s. |
 | PGAP-2 | Calls side by side lost a change. | [The transaction fails](bugs/parallel-calls-lose-change.md). `Peek` stays: a program asks for a stale read by that name, and `Get` is linearizable. |
 | PGAP-3 | A GraphQL error committed an Atomic route. | [It aborts](bugs/graphql-error-commits-atomic-route.md). |
-| PGAP-6 | A keyed `PUT` ran at two hosts. | [It runs once](bugs/redirected-put-runs-again.md). The comment on `Error.Key` now gives the key's life. |
+| PGAP-6 | A keyed `PUT` ran at two hosts. | [It runs once](bugs/redirected-put-runs-again.md), unless its work was outside the store, which is a known issue. The comment on `Error.Key` now gives the key's life. |
 | PGAP-11 | A shorter expiry acted after the cut that lengthened it. | The longer one applies from the cut on. |
 | PGAP-12 | A schedule skipped times with no report. | [They are reported](bugs/schedule-skips-times-silently.md). |
 | PGAP-13 | A job's former run was stopped only from writing to tables. | Counters, tasks and `Settle` refuse it too, and the manual says so. |
@@ -66,4 +66,4 @@ A model that went through [the promises of v0.7.0](promises.md) again found 52 s
 | GAP-11, GAP-102 | Calls to a module's only replica were refused while it moved. | They now wait, except [those from its own process](bugs/only-replica-awaits-its-own-successor.md). A stream with no end must be ended for a rollout to finish. |
 | GAP-12 | A fleet might not recover from an overload. | See the README's known issues. |
 | GAP-111, GAP-112 | A database's restart under v0.6.0 could stop a shard, and a large shard's removal took too much memory. | See the README's known issues. |
-| GAP-107 | Restored managers accept a credential that was revoked after their backup. | See the README's known issues. |
+| GAP-107 | Restored managers accepted a credential that was revoked after their backup. | They now [ask the store first](bugs/restored-managers-accept-revoked-credential.md). For a silent store, see the README's known issues. |

@@ -11,6 +11,7 @@ import (
 	"github.com/placewell/placewell"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/store/memory"
+	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 func TestACloseWhoseCalleeHasClosedIsToldWhatToDo(t *testing.T) {
@@ -30,6 +31,18 @@ func TestACloseWhoseCalleeHasClosedIsToldWhatToDo(t *testing.T) {
 				t.Errorf("the call gave %v", err)
 			}
 		}
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestACloseCanCallAModuleThatClosesWithIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		called := make(chan error, 1)
+		open := func(ctx context.Context) (closeFunc, error) { return func() { called <- call(ctx) }, nil }
+		p := start(t, memory.New(), module(inner, write), placewell.Define("flusher", open))
+		p.run(stage(control.Alone), 0, 1)
+		p.run(stage(control.Alone))
+		knownbug.Expect(t, "deploy-refuses-calls-of-close", <-called)
 		time.Sleep(time.Minute)
 	})
 }

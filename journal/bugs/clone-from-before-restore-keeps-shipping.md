@@ -5,4 +5,4 @@
   A later restore had 0 of 200 real records, and all 200 of the rehearsal's.
 - **Cause:** By reading, `rivalsOf` passes over a later chain of an earlier generation, while `Catalog.At` takes the source with the newest base.
 - **Fix:** None has been tried. It must tell that chain from one that an operator has left behind.
-- **Test:** None.
+- **Test:** `TestASnapshotFromBeforeARestoreLosesTheTarget` is an expected failure. With one generation for both, the bug does not show.

@@ -8,4 +8,4 @@
 - **Options that lost:** Opening the callee again would break `MaxReplicas`, labels and the machine's memory. Closing last the modules that have no `Close` would work only until the callee gained one.
 - **Fix:** The refusal names its cause and the cure, which is a task. The manual says so too. `go run .` and `placewelltest` close their modules together as well, so the error shows before any deploy.
 - **Cost:** The tester's script still fails, since it wants the call served.
-- **Test:** `TestACloseWhoseCalleeHasClosedIsToldWhatToDo`.
+- **Test:** `TestACloseWhoseCalleeHasClosedIsToldWhatToDo`, and `TestACloseCanCallAModuleThatClosesWithIt` as an expected failure.

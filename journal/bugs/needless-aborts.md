@@ -5,4 +5,4 @@
   goes from the counter to each of its holders, the waiter included.
 - **An empty update:** After a deploy has removed a field, an `Update` that changes nothing aborts the record's readers. It presumably rewrites the record in the new form.
 - **Fix:** None has been tried. Nothing is lost, and a new attempt can succeed.
-- **Test:** None.
+- **Test:** `TestASecondTakeIsNoDeadlock` is an expected failure. The update has none.

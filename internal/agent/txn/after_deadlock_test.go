@@ -21,3 +21,19 @@ func TestAChainOfWaitsIsNoDeadlockJustAfterARealOne(t *testing.T) {
 		knownbug.Expect(t, "chain-of-waits-counts-as-deadlock", err)
 	})
 }
+
+func TestASecondTakeIsNoDeadlock(t *testing.T) {
+	withAccounts(t, func(ctx context.Context, t *testing.T) {
+		give := func(ctx context.Context) error { return space.Give(ctx, "hold", 1) }
+		take := func(ctx context.Context) error { return space.Take(ctx, "hold", 1) }
+		from := func(start int, steps ...step) step {
+			return inTurn(pause(start), func(ctx context.Context) error { return state.Atomically(state.Outside(ctx), inTurn(steps...)) })
+		}
+		wantError(t, give(ctx), nil)
+		err := sideBySide(from(0, give, pause(500)), from(5, pause(20), addTo(0)), from(10, addTo(0), take, take))(ctx)
+		if !errors.Is(err, state.ErrAborted) {
+			wantError(t, err, nil)
+		}
+		knownbug.Expect(t, "needless-aborts", err)
+	})
+}

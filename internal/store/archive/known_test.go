@@ -51,3 +51,16 @@ func TestAShardKeepsTheTargetFromASnapshotThatShipsFirst(t *testing.T) {
 	}
 	knownbug.Expect(t, "cloned-rehearsal-hides-real-writes", err)
 }
+
+func TestASnapshotFromBeforeARestoreLosesTheTarget(t *testing.T) {
+	t.Parallel()
+	h := inDirectory(t)
+	original := h.writer(pki.Cluster{ID: 101})
+	original.generation = 5
+	original.ship(h, 1, 3)
+	clone := original.fork(h, 0)
+	clone.ship(h, 4, 6)
+	h.log(original.chain, 3, 6, Serving)
+	original.renewOften(h, true)
+	knownbug.Expect(t, "clone-from-before-restore-keeps-shipping", h.latestIsNotFrom(clone))
+}
