@@ -4,5 +4,6 @@
 - **How it showed:** The leading manager's host was paused. A shard later returned with old disks, and that manager woke while the others were down. A confirmed record read as absent 165 times.
 - **Cause:** A leader steps down only some ticks after a pause. Meanwhile its reminders were fresh, but named an old commit.
 - **Fix:** Each round of reminders first proves, by a majority, that its sender still leads. It repeats only stopwatches that were read before that proof.
+- **What failed:** The calls first shared that proof through a `sync.Once`. Simulated time stands still behind its mutex, so the store's simulation hung.
 - **Cost:** Four more rounds of messages a second among the managers.
 - **Test:** `TestADeposedManagerVouchesForNoDisk`.

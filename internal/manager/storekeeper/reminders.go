@@ -36,19 +36,14 @@ func (k *Keeper) remindServers() {
 		}
 		// A reminder vouches for the time since its stopwatch was read only if this manager has led after that.
 		known := maps.Collect(stopwatches.Range)
-		leads := sync.OnceValue(func() bool {
-			ctx, cancel := context.WithTimeout(k.ctx, tellFor)
-			defer cancel()
-			return k.leader.Confirm(ctx) == nil
-		})
+		if !k.stillLeads() {
+			continue
+		}
 		for _, i := range shards.Present() {
 			for _, address := range shards.Shards[i] {
 				if _, called := busy.LoadOrStore(address, true); !called {
 					calls.Go(func() {
 						defer busy.Delete(address)
-						if !leads() {
-							return
-						}
 						reminder := k.reminderFor(shards, i)
 						reminder.Since, _ = known[address].(uint64)
 						stopwatches.Store(address, k.remind(address, reminder, umpire))
@@ -57,6 +52,12 @@ func (k *Keeper) remindServers() {
 			}
 		}
 	}
+}
+
+func (k *Keeper) stillLeads() bool {
+	ctx, cancel := context.WithTimeout(k.ctx, tellFor)
+	defer cancel()
+	return k.leader.Confirm(ctx) == nil
 }
 
 // recallReminders learns what earlier leaders have told the servers, since the log may have gone back in time.
