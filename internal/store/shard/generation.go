@@ -115,8 +115,12 @@ func (b *Batch) saveGeneration() {
 // Stopped reports whether the rows have gone back, and no generation has begun since. A stopped
 // shard must show no record and take no change, until Begin resumes it.
 func (v *View) Stopped() bool {
+	return v.settings.shards != nil && (v.generation.stopped || v.inNewLineage())
+}
+
+func (v *View) inNewLineage() bool {
 	g := &v.generation
-	return v.settings.shards != nil && (g.stopped || g.lineage != 0 && g.lineage != v.reading.Lineage)
+	return g.lineage != 0 && g.lineage != v.reading.Lineage
 }
 
 func (b *Batch) stop() {

@@ -19,7 +19,7 @@ func (v *View) Inspect() kv.Inspection {
 	return kv.Inspection{
 		Settings: v.Settings(), Used: v.head.used, Held: s.held, Seal: v.row(sealKey), Restore: v.restoreMark(),
 		Stopped: v.Stopped(), Mark: v.shownMark(), Backup: ParseProgress(v.row(ProgressKey)),
-		Rewound: v.generation.stopped, Database: v.reading.Database,
+		Rewound: v.generation.stopped && !v.inNewLineage(), Database: v.reading.Database,
 		Keeps:   s.owned.with(s.leaving),
 		Lacking: len(spans(s.shards.Spans(s.index)).without(s.owned...)) > 0,
 	}
