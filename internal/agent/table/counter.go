@@ -71,7 +71,7 @@ func (c *Counter) take(ctx context.Context, key string, amount int64, wait bool)
 	case wait:
 		return s.txn.Do(ctx, s.writer(), c.key(key), take)
 	}
-	return s.txn.StartWith(s.writer(), c.rider(kv.StepTake, key, amount), take)
+	return s.txn.StartWith(ctx, s.writer(), c.rider(kv.StepTake, key, amount), take)
 }
 
 func (c *Counter) takeError(key string, amount int64, taken bool, err error) error {
@@ -90,7 +90,7 @@ func (c *Counter) Give(ctx context.Context, key string, amount int64) error {
 	case s.txn == nil:
 		err = kv.Txn{}.Give(ctx, s.config.Store, s.writer(), c.key(key), amount)
 	default:
-		err = s.txn.StartWith(s.writer(), c.rider(kv.StepGive, key, amount), func(op *txn.Op) error { return c.describe(key, op.Give(amount)) })
+		err = s.txn.StartWith(ctx, s.writer(), c.rider(kv.StepGive, key, amount), func(op *txn.Op) error { return c.describe(key, op.Give(amount)) })
 	}
 	return txn.FailUnawaited(ctx, outcome.Note(ctx, c.describe(key, err)))
 }

@@ -73,7 +73,7 @@ func Put[T any](ctx context.Context, d *Declaration, key string, value T) error 
 	case err != nil:
 		return txn.FailUnawaited(ctx, d.fail(ctx, key, err))
 	case s.txn != nil:
-		return txn.FailUnawaited(ctx, d.fail(ctx, key, putInTxn(&s, d, key, value)))
+		return txn.FailUnawaited(ctx, d.fail(ctx, key, putInTxn(ctx, &s, d, key, value)))
 	}
 	_, err = modify(ctx, s, d, key, editing{whole: true, always: true}, func(stored *T, _ bool) error {
 		*stored = value
@@ -106,7 +106,7 @@ func Delete(ctx context.Context, d *Declaration, key string) error {
 	switch {
 	case err != nil:
 	case s.txn != nil:
-		err = s.deleteInTxn(d, key)
+		err = s.deleteInTxn(ctx, d, key)
 	case len(d.indexes) > 0:
 		err = s.updateIndexed(ctx, d, key, true, remove)
 	default:

@@ -74,7 +74,7 @@ func (o *operation) send(ctx context.Context, d *Declaration, argument any, how 
 		return kv.Enqueue(ctx, store, o.writer(), t.Key(), value)
 	}
 	t.Slot = store.Map().HomeSlot(o.txn.Slot()) // The write that commits then also resolves the task's lock.
-	return o.txn.Overwrite(o.writer(), t.Key(), value)
+	return o.txn.Overwrite(ctx, o.writer(), t.Key(), value)
 }
 
 func (d *Declaration) encodeArgument(s *Session, argument any) ([]byte, error) {
@@ -115,7 +115,7 @@ func Consume(ctx context.Context, t *queue.Task, body func(context.Context) erro
 		s, err := enterSession(ctx, true)
 		if err == nil {
 			deletion := kv.Rider{Kind: kv.StepSwap, Write: kv.Write{Key: t.Key(), If: t.Revision, Delete: true}}
-			err = s.txn.StartWith(s.writer(), deletion, func(op *txn.Op) error { return lockAndEdit(op, t.Record, true, remove) })
+			err = s.txn.StartWith(ctx, s.writer(), deletion, func(op *txn.Op) error { return lockAndEdit(op, t.Record, true, remove) })
 		}
 		s.end()
 		if err != nil {

@@ -120,7 +120,7 @@ func (o *operation) updateInTxn(ctx context.Context, d *Declaration, key string,
 }
 
 // putInTxn returns at once. It encodes the value first, since the caller may go on to change that.
-func putInTxn[T any](o *operation, d *Declaration, key string, value T) error {
+func putInTxn[T any](ctx context.Context, o *operation, d *Declaration, key string, value T) error {
 	data, err := d.forms[0].encode(&value)
 	if err != nil {
 		return err
@@ -143,16 +143,16 @@ func putInTxn[T any](o *operation, d *Declaration, key string, value T) error {
 		return d.describe(key, session.editInTxn(op, d, key, op.Found, true, func(old []byte) ([]byte, error) { return guard(replace, old) }))
 	}
 	if freshErr != nil || len(d.indexes) > 0 {
-		return o.txn.Start(o.writer(), d.key(key), run)
+		return o.txn.Start(ctx, o.writer(), d.key(key), run)
 	}
-	return o.txn.StartWith(o.writer(), kv.Rider{Kind: kv.StepSwap, Write: kv.Write{Key: d.key(key), Value: fresh}}, run)
+	return o.txn.StartWith(ctx, o.writer(), kv.Rider{Kind: kv.StepSwap, Write: kv.Write{Key: d.key(key), Value: fresh}}, run)
 }
 
-func (o *operation) deleteInTxn(d *Declaration, key string) error {
+func (o *operation) deleteInTxn(ctx context.Context, d *Declaration, key string) error {
 	if session := o.Session; len(d.indexes) > 0 {
-		return o.txn.Start(o.writer(), d.key(key), func(op *txn.Op) error { return session.editInTxn(op, d, key, kv.Record{}, true, remove) })
+		return o.txn.Start(ctx, o.writer(), d.key(key), func(op *txn.Op) error { return session.editInTxn(op, d, key, kv.Record{}, true, remove) })
 	}
-	return o.txn.Overwrite(o.writer(), d.key(key), nil)
+	return o.txn.Overwrite(ctx, o.writer(), d.key(key), nil)
 }
 
 // optimisticTries is how many guesses may be wrong before an edit locks its record and then reads it.

@@ -56,6 +56,7 @@ func (op *Op) pollUntilWritten() error {
 			return err
 		}
 		if time.Since(lastPending) >= kv.WoundAfter { // The question costs the deciding shard a write.
+			s.NoteBlocked(op.key, nil) // The caller's write has presumably met a lock.
 			if pending, err := s.id.Pending(op.ctx, s.store.Store); !pending || err != nil {
 				return cmp.Or(err, kv.ErrAborted)
 			}

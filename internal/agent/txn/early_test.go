@@ -41,9 +41,9 @@ func TestACallOvertakesOnlyARecordsFirstWriteAndStillSeesIt(t *testing.T) {
 				case '>':
 					scope = must.Get(txn.Join(ctx, store, must.Get(scope.Depart(ctx, kv.Writer{}))))
 				case '+':
-					must.Pass(t, scope.Overwrite(kv.Writer{}, kv.Key{Space: "t", Name: "other"}, nil))
+					must.Pass(t, scope.Overwrite(t.Context(), kv.Writer{}, kv.Key{Space: "t", Name: "other"}, nil))
 				default:
-					must.Pass(t, scope.Overwrite(kv.Writer{}, key, []byte{action}))
+					must.Pass(t, scope.Overwrite(t.Context(), kv.Writer{}, key, []byte{action}))
 				}
 			}
 			if took := time.Since(began).Truncate(swapTime); took != waits*swapTime {
@@ -86,10 +86,10 @@ func TestAMethodDoesNotTakeAnotherCallsWriteForItsCallers(t *testing.T) {
 		store, key := slowSwapStore{memory.New()}, kv.Key{Space: "t", Name: "k"}
 		handler := txn.New(t.Context(), store)
 		beside, _ := depart(t, handler, store)
-		must.Pass(t, beside.Overwrite(kv.Writer{}, key, []byte("earlier")))
+		must.Pass(t, beside.Overwrite(t.Context(), kv.Writer{}, key, []byte("earlier")))
 		must.Pass(t, beside.Flush(t.Context()))
 
-		must.Pass(t, handler.Overwrite(kv.Writer{}, key, []byte("later")))
+		must.Pass(t, handler.Overwrite(t.Context(), kv.Writer{}, key, []byte("later")))
 		method, _ := depart(t, handler, store)
 		if saw, err := get(t.Context(), method, key); saw != "later" {
 			t.Errorf("the method saw %q, %v", saw, err)
@@ -106,7 +106,7 @@ func TestACallOvertakesAWriteOnceTheEarlierCallsHaveEnded(t *testing.T) {
 		defer handler.Close()
 		_, reply := depart(t, handler, store)
 		reply()
-		must.Pass(t, handler.Overwrite(kv.Writer{}, kv.Key{Space: "t", Name: "k"}, nil))
+		must.Pass(t, handler.Overwrite(t.Context(), kv.Writer{}, kv.Key{Space: "t", Name: "k"}, nil))
 		_, reply = depart(t, handler, store)
 		reply()
 		if took := time.Since(began); took > 0 {
@@ -131,7 +131,7 @@ func TestAMethodStopsWaitingForAWriteThatTheStoreHasRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store, key, began := fullStore{memory.New()}, kv.Key{Space: "t", Name: "k"}, time.Now()
 		handler := txn.New(t.Context(), store)
-		must.Pass(t, handler.Overwrite(kv.Writer{}, key, []byte("new")))
+		must.Pass(t, handler.Overwrite(t.Context(), kv.Writer{}, key, []byte("new")))
 		method, _ := depart(t, handler, store)
 		_, err := get(t.Context(), method, key)
 		wantError(t, err, state.ErrAborted)
@@ -149,7 +149,7 @@ func TestAMethodSeesTheOldRecordIfItsCallersWriteHasFailed(t *testing.T) {
 			before, _, err := store.Swap(ctx, kv.Write{Key: key, Value: []byte(old), Delete: old == ""})
 			must.Pass(t, err)
 			handler := txn.New(ctx, store)
-			must.Pass(t, handler.StartWith(kv.Writer{}, kv.Rider{Kind: kv.StepSwap, Write: kv.Write{Key: key}}, func(*txn.Op) error {
+			must.Pass(t, handler.StartWith(t.Context(), kv.Writer{}, kv.Rider{Kind: kv.StepSwap, Write: kv.Write{Key: key}}, func(*txn.Op) error {
 				time.Sleep(swapTime)
 				return errOwn
 			}))

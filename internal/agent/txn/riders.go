@@ -15,15 +15,15 @@ const sendAfter = 250 * time.Microsecond
 
 // StartWith is Start for an operation whose first step is known. If that
 // step rides with another and is applied, the operation is over, and run is not called.
-func (s *Scope) StartWith(by kv.Writer, first kv.Rider, run func(*Op) error) error {
-	op := &Op{scope: s, ctx: s.ctx, by: by, key: first.Key, swaps: first.Kind == kv.StepSwap}
+func (s *Scope) StartWith(ctx context.Context, by kv.Writer, first kv.Rider, run func(*Op) error) error {
+	op := &Op{scope: s, ctx: s.ctx, by: by, key: first.Key, swaps: first.Kind == kv.StepSwap, commutes: first.Kind == kv.StepTake}
 	if err := op.queue(false); err != nil {
 		return err
 	}
-	defer op.awaitIfShared()
+	defer op.awaitIfShared(ctx)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if op.before != nil || s.keys[op.place].writtenByCaller || len(first.Value) > kv.MaxRiderBytes {
+	if op.shared || op.before != nil || s.keys[op.place].writtenByCaller || len(first.Value) > kv.MaxRiderBytes {
 		go op.complete(run)
 		return nil
 	}
@@ -35,9 +35,9 @@ func (s *Scope) StartWith(by kv.Writer, first kv.Rider, run func(*Op) error) err
 }
 
 // Overwrite is StartWith for a write or a deletion that does not depend on the record.
-func (s *Scope) Overwrite(by kv.Writer, key kv.Key, value []byte) error {
+func (s *Scope) Overwrite(ctx context.Context, by kv.Writer, key kv.Key, value []byte) error {
 	w := kv.Write{Key: key, Always: true, Value: value, Delete: value == nil}
-	return s.StartWith(by, kv.Rider{Kind: kv.StepSwap, Write: w}, func(op *Op) error {
+	return s.StartWith(ctx, by, kv.Rider{Kind: kv.StepSwap, Write: w}, func(op *Op) error {
 		_, _, err := op.Swap(w)
 		return err
 	})
@@ -69,6 +69,7 @@ type carrier struct {
 }
 
 func (c *carrier) Step(ctx context.Context, w kv.Write, step kv.Step) (kv.Answer, error) {
+	step.Watcher = c.branch
 	riding := c.branch.board(kv.Writer{Version: w.Version, Holder: w.Holder}, w.Key, &step)
 	c.branch.send()
 	if len(riding) == 0 {

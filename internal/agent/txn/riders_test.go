@@ -43,7 +43,7 @@ func (s *twoShardStore) startGives(t *testing.T, count int) *txn.Scope {
 	scope := txn.New(t.Context(), s)
 	for n := range count {
 		first := kv.Rider{Kind: kv.StepGive, Number: 1, Write: kv.Write{Key: numberedCounter(n)}}
-		must.Pass(t, scope.StartWith(kv.Writer{}, first, func(op *txn.Op) error { return op.Give(1) }))
+		must.Pass(t, scope.StartWith(t.Context(), kv.Writer{}, first, func(op *txn.Op) error { return op.Give(1) }))
 	}
 	return scope
 }

@@ -11,6 +11,7 @@ import (
 // A usedKey is what a branch has done to one key.
 type usedKey struct {
 	kv.Read
+	sharing
 	// read says that the Mark must be checked. Locked is set as soon as a lock is asked for.
 	read, locked bool
 	// firstWrite says that the latest operation is the transaction's first write of the record.
@@ -32,8 +33,8 @@ type Op struct {
 	done   chan struct{}
 	// swaps is set if it writes its record once, and no other key. FirstWrite is set if a call may overtake it.
 	swaps, firstWrite bool
-	// shared is set if another process may be at work in the transaction as it starts.
-	shared bool
+	// shared is set if another process may be at work in the transaction as it starts. Commutes is set for a take that nobody waits for.
+	shared, commutes bool
 	// Found is the record to which its first step has lost, as a rider. It is a guess.
 	Found kv.Record
 	// access is noted as it ends if it is awaited, and otherwise at once. That of a counter has no usage.
@@ -51,22 +52,14 @@ func (s *Scope) Do(ctx context.Context, by kv.Writer, key kv.Key, run func(*Op) 
 }
 
 // Start is Do for a write that nobody waits for. Its error fails the transaction.
-func (s *Scope) Start(by kv.Writer, key kv.Key, run func(*Op) error) error {
+func (s *Scope) Start(ctx context.Context, by kv.Writer, key kv.Key, run func(*Op) error) error {
 	op := &Op{scope: s, ctx: s.ctx, by: by, key: key}
 	if err := op.queue(false); err != nil {
 		return err
 	}
 	go op.complete(run)
-	op.awaitIfShared()
+	op.awaitIfShared(ctx)
 	return nil
-}
-
-// awaitIfShared waits for a write that another process would otherwise miss, since that does not have this branch's queues.
-func (op *Op) awaitIfShared() {
-	if op.shared {
-		op.scope.send()
-		<-op.done
-	}
 }
 
 // complete is the goroutine of an operation that nobody waits for.
@@ -201,7 +194,7 @@ func (op *Op) queue(awaited bool) error {
 	op.firstWrite = op.swaps && !op.shared && !k.locked && k.last == nil
 	k.firstWrite = op.firstWrite
 	op.before, op.done = k.last, make(chan struct{})
-	k.last = op.done
+	k.last, k.usedAt, k.ordered = op.done, s.tick(), k.ordered || !op.commutes
 	if !op.key.IsCounter() {
 		op.access = s.startAccess()
 		op.access.place = op.place
@@ -247,7 +240,7 @@ func (op *Op) finish(awaited bool, failure error) {
 		go func() { _ = s.Abort(failure) }() // A method may be waiting for the write.
 	}
 	if k := &s.keys[op.place]; k.last == op.done {
-		k.last = nil
+		k.last, k.blocked = nil, false
 	}
 	close(op.done)
 }

@@ -59,7 +59,7 @@ func (s *Scope) AppendReport(reply []byte) []byte {
 	reply = field.AppendUints(reply, field.Flags(s.wrote), uint64(s.bytes), s.instant())
 	for place, usage := range s.usages() {
 		k := &s.keys[place]
-		reply = field.AppendUints(k.Key.Append(reply), k.Mark, uint64(usage), field.Flags(k.read, k.locked))
+		reply = field.AppendUints(k.Key.Append(reply), k.Mark, uint64(usage), field.Flags(k.read, k.locked, k.usedAt > 0, k.earlyAt > 0, k.ordered))
 	}
 	return field.EndSuffix(reply, start)
 }
@@ -79,10 +79,13 @@ func (s *Scope) CutReport(reply []byte, witness travel.Witness) (rest []byte, _ 
 	s.addBytes(int(in.Uint()))
 	kv.ClockOf(s.store.Store).Witness(kv.Instant(in.Uint()))
 	for in.More() {
-		var read, locked bool
+		var read, locked, used, early, ordered bool
 		place, mark := s.use(kv.ReadKey(&in)), in.Uint()
 		s.noteAccess(access{place: place, usage: usage(in.Uint())})
-		in.Flags(&read, &locked)
+		in.Flags(&read, &locked, &used, &early, &ordered)
+		if used {
+			s.noteRemoteUse(&s.keys[place].sharing, early, ordered)
+		}
 		s.keys[place].locked = s.keys[place].locked || locked
 		if read {
 			s.noteRead(place, mark)

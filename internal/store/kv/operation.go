@@ -131,6 +131,7 @@ func (o *operation) try() (_ Answer, decided bool, _ error) {
 		return Answer{}, false, ErrLongWait
 	case answer.Status == Blocked:
 		o.blocked = true
+		o.NoteBlocked()
 		o.leaveShard()
 		_, err := o.wait(nil, 0, ErrBlocked)
 		return Answer{}, false, refuseIf(err)

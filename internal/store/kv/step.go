@@ -20,6 +20,20 @@ type Step struct {
 	Locks []Lock
 	// Riders are further steps, for Carry.
 	Riders []Rider
+	// Watcher may be nil, and stays in the caller's process.
+	Watcher LockWatcher
+}
+
+// A LockWatcher is told whenever a step is about to wait for another transaction.
+type LockWatcher interface {
+	NoteBlocked(key Key, riders []Rider)
+}
+
+// NoteBlocked tells the Watcher of r's step, if there is one.
+func (r *Request) NoteBlocked() {
+	if r.Step != nil && r.Step.Watcher != nil {
+		r.Step.Watcher.NoteBlocked(r.Key, r.Step.Riders)
+	}
 }
 
 // A StepKind says what a Step does.

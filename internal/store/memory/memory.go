@@ -95,6 +95,7 @@ func (s *Store) answer(ctx context.Context, r kv.Request, reads bool) (answer kv
 		if r.Txn().ID != 0 && waited >= kv.MaxLockWait {
 			return kv.Answer{Waited: waited}, kv.ErrLongWait
 		}
+		r.NoteBlocked()
 		select {
 		case <-freed:
 		case <-ctx.Done():
