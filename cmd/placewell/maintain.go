@@ -20,7 +20,7 @@ import (
 func shardCommand() *cobra.Command {
 	shard := &cobra.Command{Use: "shard", Short: "Add or remove a store shard, move slots, or go on after a loss"}
 	shard.AddCommand(removeShardCommand(), moveSlotsCommand(), hotSlotsCommand())
-	shard.AddCommand(formCommand(), forgetCommand(), resetCommand(), resumeCommand(), operate(&cobra.Command{
+	shard.AddCommand(formCommand(), forgetCommand(), resetCommand(), resumeCommand(), vouchCommand(), operate(&cobra.Command{
 		Use:   "add ADDRESS,...",
 		Short: "Make running, empty store servers a shard, and wait until it has its share of the data",
 		Long: `Make running, empty store servers a shard, and wait until it has its share of the data.

@@ -68,6 +68,7 @@ func (m *manager) commands() *rpc.Mux {
 	command(m, mux, admin.OpNoteTable, ofStore((*storekeeper.Keeper).NoteCopiedTable))
 	command(m, mux, admin.OpForgetShards, ofStore((*storekeeper.Keeper).Forget))
 	command(m, mux, admin.OpBeginGeneration, ofStore((*storekeeper.Keeper).Resume))
+	command(m, mux, admin.OpVouch, ofStore((*storekeeper.Keeper).Vouch))
 	command(m, mux, admin.OpResetShards, ofStore((*storekeeper.Keeper).Reset))
 	command(m, mux, admin.OpRearrange, ofStore((*storekeeper.Keeper).Rearrange))
 	command(m, mux, admin.OpBinaries, func(r *leaderState, _ context.Context, _ struct{}) ([]string, error) {

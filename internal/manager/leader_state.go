@@ -165,7 +165,7 @@ func (r *leaderState) newStorekeeper(shards *kv.Map) *storekeeper.Keeper {
 	return storekeeper.New(r.ctx, storekeeper.Leader{
 		Logger: r.Logger, Dialer: r.Dialer, Credential: r.Credential, Authority: r.Authority, Notices: &r.notices,
 		Log: r.group.State, Commit: r.commit, End: r.end, Deciding: r.deciding, Rollouts: r.state, Changed: &r.changed,
-		Confirm: r.confirm, Upgraded: r.upgraded, RequireUpgraded: r.requireUpgraded,
+		Confirm: r.confirm, Witnesses: r.storeWitnesses, Upgraded: r.upgraded, RequireUpgraded: r.requireUpgraded,
 		CheckNewShard: r.checkNewShard, CheckAllReadLists: r.checkAllReadLists, UnfitToLead: r.unfitToLead,
 		Fleet:   func() fleet.Snapshot { return r.fleet.Snapshot() },
 		Advance: func(next *rollout.State) error { return r.advance(next, nil) },

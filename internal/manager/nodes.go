@@ -13,6 +13,7 @@ import (
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
+	"github.com/placewell/placewell/internal/cluster/testimony"
 	"github.com/placewell/placewell/internal/manager/finder"
 	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/transport/rpc"
@@ -44,6 +45,7 @@ func (m *manager) acceptNode(conn context.Context, _ rpc.Peer) rpc.Handler {
 	control.SendReport.Handle(mux, within(c.session, (*session).report))
 	control.Witnesses.Handle(mux, within(c.session, (*session).witnesses))
 	control.Remind.Handle(mux, within(c.session, (*session).remind))
+	testimony.Op.Handle(mux, within(c.session, (*session).testify))
 	lease.Renew.Handle(mux, within(c.session, (*session).renew))
 	lease.Count.Handle(mux, m.countdown)
 	m.tunnels.Handle(mux)
@@ -183,6 +185,14 @@ func (s *session) witnesses(context.Context, control.None) ([]control.Contact, e
 func (s *session) remind(_ context.Context, m control.Memory) (decided bool, _ error) {
 	s.Credential.Revoke(s.Authority.Proven(m.Revoked)) // The revoker logs them.
 	return s.stores.Remind(m.Stores), nil
+}
+
+func (s *session) testify(ctx context.Context, answer testimony.Answer) (clock.Time, error) {
+	machine := s.link.Hear()
+	if machine.Name == "" {
+		return 0, fleet.ErrReplaced
+	}
+	return s.roster.witness(machine.Incarnation).Serve(ctx, answer)
 }
 
 func (s *session) report(_ context.Context, report control.Report) (control.None, error) {

@@ -19,8 +19,10 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/cluster/notice"
+	"github.com/placewell/placewell/internal/cluster/testimony"
 	"github.com/placewell/placewell/internal/manager/finder"
 	"github.com/placewell/placewell/internal/node/leasing"
+	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -120,6 +122,7 @@ func (p *puppet) follow(ctx context.Context, link finder.Link) error {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
+	go testimony.Give(ctx, conn, func(context.Context) (kv.Testimonies, error) { return nil, nil })
 	// repeat runs step after each wait, unless the puppet is deaf, until one fails.
 	repeat := func(wait func() time.Duration, early <-chan struct{}, step func() error) {
 		group.Go(func() (err error) {

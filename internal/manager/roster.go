@@ -10,6 +10,7 @@ import (
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/testimony"
 	"github.com/placewell/placewell/internal/manager/records"
 )
 
@@ -19,6 +20,8 @@ import (
 type roster struct {
 	leaderState *leaderState
 	asked       sleep.Bell
+	// witnesses has each holder's *testimony.Witness.
+	witnesses sync.Map
 
 	mu    sync.Mutex
 	names map[control.Incarnation]string
@@ -61,6 +64,11 @@ func (s *roster) name(id control.Incarnation) string {
 	return s.names[id]
 }
 
+func (s *roster) witness(id control.Incarnation) *testimony.Witness {
+	w, _ := s.witnesses.LoadOrStore(id, new(testimony.Witness))
+	return w.(*testimony.Witness)
+}
+
 func (s *roster) run() {
 	for r := s.leaderState; r.ctx.Err() == nil; {
 		asked := s.asked.Next()
@@ -97,12 +105,12 @@ func (s *roster) add() {
 	}
 }
 
-// forget deletes the holders that are long gone. If the log refuses, they stay
+// forget deletes the holders that are long gone, and can know of no commit that the log lacks. If the log refuses, they stay
 // in it, which only makes the next leader wait for them once more.
 func (s *roster) forget() {
 	r := s.leaderState
 	r.mu.Lock()
-	gone := r.driver.Leases.Forget(clock.Now())
+	gone := r.driver.Leases.Forget(min(clock.Now(), r.stores.LoggedUpTo().Add(r.driver.State().Lease)))
 	r.mu.Unlock()
 	if len(gone) == 0 {
 		return
@@ -111,6 +119,7 @@ func (s *roster) forget() {
 	s.mu.Lock()
 	for _, id := range gone {
 		delete(s.names, id)
+		s.witnesses.Delete(id)
 		writes = append(writes, holderKeys.Key(id).Delete().Repair())
 	}
 	s.mu.Unlock()

@@ -18,8 +18,10 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/enrol"
 	"github.com/placewell/placewell/internal/cluster/notice"
+	"github.com/placewell/placewell/internal/cluster/testimony"
 	"github.com/placewell/placewell/internal/manager/finder"
 	"github.com/placewell/placewell/internal/node/supervisor"
+	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -111,6 +113,7 @@ func (n *node) session(ctx context.Context, link finder.Link, accepted func()) e
 		group.Go(func() error { return n.lease.Renew(ctx, conn, link.Followers, group) })
 		group.Go(func() error { return n.watchOrders(ctx, conn, memory) })
 		group.Go(func() error { return n.report(ctx, conn) })
+		go testimony.Give(ctx, conn, n.testify)
 		group.Go(func() error {
 			n.reach.Run(ctx, func(ctx context.Context) ([]control.Contact, error) {
 				return control.Witnesses.Call(ctx, conn, control.None{})
@@ -143,6 +146,12 @@ func (n *node) watchOrders(ctx context.Context, conn *rpc.Conn, memory *memory) 
 			return err
 		}
 	}
+}
+
+// testify returns the commits that the gateway and the processes have been told of.
+func (n *node) testify(ctx context.Context) (kv.Testimonies, error) {
+	all := n.store.Testimonies()
+	return all, n.supervisor.Witnesses.Hear(ctx, all)
 }
 
 func (n *node) tell(ctx context.Context, conn *rpc.Conn, status control.Status) error {

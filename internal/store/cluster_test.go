@@ -39,6 +39,8 @@ type cluster struct {
 	dir       string
 	// failsOver is set by a test that promotes a standby. Other databases may run alone.
 	failsOver bool
+	// machinesSilent keeps the managers from giving any kv.Verdict.
+	machinesSilent atomic.Bool
 	// generations counts those that the test has begun.
 	generations atomic.Uint64
 	// detours gives the address at which clients that are made from now on reach a server, in place of its own.

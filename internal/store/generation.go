@@ -28,6 +28,8 @@ func (s *server) viewRecords(ctx context.Context, requests []*kv.Request, read f
 			refused = errStopped
 		case awaited != nil:
 			refused = awaited
+		case known.doubts(v):
+			refused = errDoubt
 		case v.Unchecked(known.commitsFor(v)...), v.Database() != s.history.database.Load():
 			refused = errUnchecked
 		case !s.history.tenure.allows(leaseNeeded(v), 0):

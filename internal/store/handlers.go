@@ -106,10 +106,11 @@ func (s *server) await(ctx context.Context, told kv.Testimony) (kv.Description, 
 	err = cmp.Or(err, s.history.fault())
 	var early error
 	if err == nil {
+		known := s.history.evidence()
 		err = s.viewAnyShard(ctx, nil, func(v *shard.View) {
 			d.Time, d.Instant, d.Holder.Shard, d.Stopped = v.Date(), v.Instant(), v.Settings().ID(), v.Stopped()
 			d.Descends = v.NeedsReminder(false) && !v.Unchecked(told.Commits...)
-			if known := s.history.evidence(); known.hearing && v.NeedsReminder(known.expected) {
+			if d.Doubtful = known.unproven(v); known.hearing && v.NeedsReminder(known.expected) {
 				early = errHearing
 			} else if !s.history.tenure.allows(leaseNeeded(v), 0) {
 				early = errUnleased

@@ -51,6 +51,7 @@ type history struct {
 	waiting   atomic.Pointer[error]
 	reminders reminders
 	hearing   hearing
+	doubts    doubts
 	tenure    tenure
 	// present is the clock.Time at which the last batch began that was committed or had nothing to do, or 0.
 	present atomic.Int64
@@ -62,6 +63,8 @@ type roll struct {
 	commits  []kv.Mark
 	// rival is a server that could serve the shard from another database.
 	rival string
+	// proves means that the commits are the last of every server, so that rows which have them lack nothing.
+	proves bool
 }
 
 // readClockFile returns the directory of the file, if the server keeps one, and what the file says.
@@ -218,11 +221,18 @@ func (h *history) check(b *shard.Batch, known evidence) error {
 	if !h.tenure.allows(leaseNeeded(b.View), 0) {
 		return errUnleased
 	}
+	// The witnesses are asked only now, when no other database can confirm any more.
+	if known.doubts(b.View) && !called.proves {
+		h.roll = called
+		return errDoubt
+	}
+	h.doubts.settled.Store(b.Era())
 	if known.Lasting {
 		b.ExpectReminders()
 	}
 	if !b.Stopped() {
 		h.database.Store(b.Database())
+		h.doubts.sure.Store(id != kv.Unnamed)
 	}
 	h.waiting.Store(nil)
 	return nil
@@ -234,7 +244,11 @@ func (s *server) afterFailedCheck(ctx context.Context, b *shard.Batch, jobs []*j
 		s.callRoll(ctx, b)
 		return jobs, true
 	}
-	s.borrowReminder(ctx, b.Settings())
+	var doubt kv.Doubt
+	if errors.Is(err, errDoubt) {
+		doubt = s.history.doubts.raise(b.Era())
+	}
+	s.borrowReminder(ctx, b.Settings(), doubt)
 	s.history.waiting.Store(&err)
 	s.report(err)
 	endAll(jobs, err)
@@ -248,14 +262,14 @@ func (s *server) callRoll(ctx context.Context, b *shard.Batch) {
 	ctx, cancel := context.WithTimeout(ctx, stallAfter)
 	defer cancel()
 	called, reminder, bid := &roll{database: b.Database()}, h.reminders.latest.Load(), h.tenure.ask()
-	whole := true
+	whole, sure := true, true
 	for i, answer := range s.peers.CallRoll(ctx, id, servers) {
-		called.commits, whole = append(called.commits, answer.Mark), whole && answer.Whole
+		called.commits, whole, sure = append(called.commits, answer.Mark), whole && answer.Whole, sure && answer.Sure
 		if answer.Database != 0 && answer.Database != called.database {
 			called.rival = servers[i]
 		}
 	}
-	if !whole {
+	if called.proves = whole && sure; !whole {
 		h.reminders.outdated.Store(reminder) // The managers must speak for the silent server.
 	} else if called.rival == "" && bid.Database == called.database {
 		h.reminders.outdated.Store(nil)

@@ -76,8 +76,10 @@ func (s *server) inspect(ctx context.Context, _ struct{}) (found kv.Inspection, 
 		}
 		leader, members = status.Address, addresses(status.Members)
 	}
+	known := s.history.evidence()
 	err = s.viewAnyShard(ctx, nil, func(v *shard.View) {
 		found = v.Inspect()
+		found.Doubtful, found.Restarted = known.unproven(v), !s.history.doubts.sure.Load()
 		s.history.tenure.see(v)
 	})
 	if err == nil && found.Stopped {

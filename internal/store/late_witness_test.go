@@ -2,35 +2,114 @@ package store_test
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/localpg"
 	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
-func TestOldDisksDoNotServeWhileTheirOnlyWitnessIsCutOff(t *testing.T) {
-	t.Parallel()
-	const lateHost = "127.0.7.201"
-	c := newCluster(t)
-	_, rewind := c.addCopiedShard()
-	late := kv.NewClient(c.dialer(pki.Process, lateHost), 1)
-	t.Cleanup(late.Close)
-	late.SetMap(c.shards)
-	overwrite(t, late, anyKey, "confirmed")
-	c.network.block(func(from, to string) bool { return from == lateHost || to == lateHost })
-	defer c.network.block(nil)
-	rewind()
+// confirmAndFallSilent writes anyKey by a client that never reaches the shard again.
+func (c *cluster) confirmAndFallSilent() {
+	writer := c.client(pki.Process)
+	defer writer.Close()
+	overwrite(c.t, writer, anyKey, "confirmed")
+}
 
-	var wrong error
+func (c *cluster) awaitService() {
+	client := c.store()
+	must.Eventually(c.t, "the shard serves", func() bool { return confirms(c.t, client, time.Second) })
+}
+
+// wantDoubt requires the first shard to serve nothing while machines are silent, and to serve once they have answered.
+func (c *cluster) wantDoubt() {
+	wantNoService(c.t, c.store())
+	c.machinesSilent.Store(false)
+	c.awaitService()
+}
+
+// readConfirmed gives an error if the first shard serves without anyKey.
+func (c *cluster) readConfirmed() (wrong error) {
 	reader := c.store()
-	must.Eventually(t, "the shard answers or stops", func() bool {
-		record, err := reader.Get(t.Context(), anyKey)
+	must.Eventually(c.t, "the shard answers or stops", func() bool {
+		record, err := reader.Get(c.t.Context(), anyKey)
 		if err == nil && record.Revision == 0 {
 			wrong = errors.New("a confirmed record reads as absent")
 		}
 		return err == nil || c.stopped(0)
 	})
-	knownbug.Expect(t, "old-disks-lose-writes-unnoticed", wrong)
+	return wrong
+}
+
+func TestAServerThatRanOnDoubtsAMajorityThatRestarted(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	servers := c.addRemindedShard(3, "")
+	seen := c.shownMark()
+	c.machinesSilent.Store(true)
+	restartTogether(servers[1:], func(dir string) error { return os.RemoveAll(filepath.Join(dir, "parting")) }) // as after a crash
+	c.remind(seen, servers...)
+	c.wantDoubt()
+}
+
+// takeOverUnseen has a database take over from a server that nobody reaches. It is made before that server's last write.
+func (c *cluster) takeOverUnseen(original *localpg.Server, makeSuccessor func() *localpg.Server) {
+	servers := c.addRemindedShard(2, original.URL(original.Address))
+	seen := c.shownMark()
+	servers[1].stop()
+	successor := makeSuccessor()
+	c.confirmAndFallSilent()
+	servers[0].stop()
+	c.machinesSilent.Store(true)
+	servers[1].restartOn(successor)
+	c.remind(seen, servers[1])
+}
+
+func TestACopyDoesNotTakeOverFromAServerThatNobodyReaches(t *testing.T) {
+	t.Parallel()
+	original, c := startPostgres(t), newCluster(t)
+	c.takeOverUnseen(original, func() *localpg.Server { return copyOf(t, original) })
+	c.wantDoubt()
+}
+
+func TestServersThatRanOnProveARestartedDatabaseWithoutTheMachines(t *testing.T) {
+	t.Parallel()
+	database, c := startPostgres(t), newCluster(t)
+	c.addRemindedShard(2, database.URL(database.Address))
+	must.Eventually(t, "both servers have used the rows", func() bool {
+		roll := c.manager.CallRoll(t.Context(), c.shards.ID(0), c.shards.Shards[0])
+		return roll[0].Sure && roll[1].Sure
+	})
+	c.machinesSilent.Store(true)
+	database.Crash()
+	must.Pass(t, database.Start())
+	c.awaitService()
+}
+
+// A zone's loss must need no operator, and a promoted standby does not show whether it was the synchronous one.
+func TestAnAsynchronousStandbyDoesNotTakeOverFromAServerThatNobodyReaches(t *testing.T) {
+	t.Parallel()
+	primary, c := startPostgres(t), newCluster(t)
+	c.failsOver = true
+	startStandby(t, primary)
+	c.takeOverUnseen(primary, func() *localpg.Server {
+		other := startStandby(t, primary)
+		must.Pass(t, other.Await("SELECT pg_last_wal_receive_lsn() IS NOT NULL"))
+		promote(t, other)
+		return other
+	})
+	knownbug.Expect(t, "postgres-servers-serve-two-copies", c.readConfirmed())
+}
+
+func TestOldDisksDoNotServeOnceTheirOnlyWitnessHasDied(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	_, rewind := c.addCopiedShard()
+	c.confirmAndFallSilent()
+	rewind()
+	knownbug.Expect(t, "old-disks-lose-writes-unnoticed", c.readConfirmed())
 }

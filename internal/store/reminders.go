@@ -57,7 +57,8 @@ func (r *reminders) meet(peer rpc.Peer) {
 
 // evidence is what a server knew before it read some rows. Those must descend from all its marks.
 type evidence struct {
-	own kv.Mark
+	own     kv.Mark
+	settled uint64 // as in doubts
 	kv.Reminder
 	outdated bool
 	expected bool
@@ -67,7 +68,7 @@ type evidence struct {
 }
 
 func (h *history) evidence() evidence {
-	e := evidence{own: h.latest(), expected: h.reminders.expected.Load(), hearing: h.hearing.open(), told: h.hearing.commits()}
+	e := evidence{own: h.latest(), settled: h.doubts.settled.Load(), expected: h.reminders.expected.Load(), hearing: h.hearing.open(), told: h.hearing.commits()}
 	if r := h.reminders.latest.Load(); r != nil {
 		e.Reminder, e.outdated = *r, r == h.reminders.outdated.Load()
 	}
@@ -89,6 +90,16 @@ func (e evidence) commitsFor(v *shard.View) []kv.Mark {
 		commits = append(commits, e.told...)
 	}
 	return commits
+}
+
+// doubts reports whether the rows need a kv.Verdict.
+func (e evidence) doubts(v *shard.View) bool {
+	return v.NeedsReminder(e.expected) && e.settled != v.Era() && !v.Promoted()
+}
+
+// unproven reports whether others must not take the server's word for the rows. A verdict may be about to stop them.
+func (e evidence) unproven(v *shard.View) bool {
+	return e.doubts(v) || v.NeedsReminder(e.expected) && v.Unchecked(e.told...)
 }
 
 // awaited returns the refusal of a server that has yet to hear from some witness of the rows, or nil.
@@ -116,6 +127,10 @@ func (h *history) remind(_ context.Context, reminder kv.Reminder) (standing kv.S
 		h.reminders.latest.Store(&reminder)
 	}
 	h.tenure.extend(reminder.Granted)
+	h.accept(reminder.Verdict)
+	if reminder.Verdict == nil && reminder.Granted.Database == 0 { // The managers ignore the reply to either.
+		standing.Doubt = h.doubts.takeRaised()
+	}
 	if standing.Mark = h.latest(); h.fault() == nil {
 		standing.Bid = h.tenure.askManagers()
 	}
@@ -123,8 +138,9 @@ func (h *history) remind(_ context.Context, reminder kv.Reminder) (standing kv.S
 }
 
 // recall serves kv.OpRecall.
-func (h *history) recall(context.Context, struct{}) (kv.Reminder, error) {
+func (h *history) recall(_ context.Context, asker kv.Standing) (kv.Reminder, error) {
 	reminder := h.evidence().Reminder
+	reminder.Verdict = h.doubts.relay(asker.Doubt)
 	reminder.Age = time.Duration(kv.Stopwatch() - reminder.Since)
 	return reminder, nil
 }
@@ -132,11 +148,12 @@ func (h *history) recall(context.Context, struct{}) (kv.Reminder, error) {
 // seen serves kv.OpSeen.
 func (h *history) seen(context.Context, struct{}) (kv.Mark, error) { return h.evidence().Logged, nil }
 
-// borrowReminder asks the shard's other servers for theirs, in case the leading manager cannot reach this one.
-func (s *server) borrowReminder(ctx context.Context, of kv.Settings) {
+// borrowReminder asks the shard's other servers for theirs, and for the verdict on a doubt, in case the leading manager cannot reach this one.
+func (s *server) borrowReminder(ctx context.Context, of kv.Settings, doubt kv.Doubt) {
 	r := &s.history.reminders
 	own, least := r.latest.Load(), r.leastSince(kv.Stopwatch())
-	if own != nil && own.Seen.Shard == of.ID() && own.Since >= least || r.asking.Swap(true) {
+	reminded := own != nil && own.Seen.Shard == of.ID() && own.Since >= least
+	if reminded && doubt == 0 || r.asking.Swap(true) {
 		return
 	}
 	go func() {
@@ -145,9 +162,12 @@ func (s *server) borrowReminder(ctx context.Context, of kv.Settings) {
 		defer cancel()
 		fanout.All(of.Map.Shards[of.Index], func(address string) (taken bool, _ error) {
 			asked := kv.Stopwatch()
-			theirs, err := s.peers.Recall(ctx, address)
+			theirs, err := s.peers.RecallFor(ctx, address, doubt)
+			if theirs.Verdict != nil && theirs.Verdict.Doubt == doubt {
+				s.history.accept(theirs.Verdict)
+			}
 			theirs.Since = asked - min(asked, uint64(theirs.Age/9*11)) // The other's clock may be slow.
-			return err == nil && theirs.Seen.Shard == of.ID() && theirs.Since >= least && r.latest.CompareAndSwap(own, &theirs), err
+			return err == nil && !reminded && theirs.Seen.Shard == of.ID() && theirs.Since >= least && r.latest.CompareAndSwap(own, &theirs), err
 		})
 	}()
 }

@@ -25,6 +25,10 @@ func (c *cluster) remind(seen kv.Mark, servers ...*server) {
 		send := func() bool {
 			standing, err := c.manager.Remind(ctx, address, reminder)
 			reminder.Since = standing.Stopwatch
+			if verdict := reminder; err == nil && standing.Doubt != 0 && !c.machinesSilent.Load() {
+				verdict.Verdict = &kv.Verdict{Doubt: standing.Doubt}
+				_, err = c.manager.Remind(ctx, address, verdict)
+			}
 			return err == nil && c.umpire.Answer(ctx, address, standing.Bid, reminder) == nil
 		}
 		for range 2 {

@@ -8,7 +8,9 @@ import (
 
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/store/engine/embedded"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/shard"
 )
 
 var errHearing = outcome.Refused("this server has just started, and waits to hear from clients whether the shard has lost writes")
@@ -49,12 +51,17 @@ func (h *hearing) forget(checked []kv.Mark) {
 	h.unchecked = h.unchecked.Without(checked...)
 }
 
-// shortenHearing ends the wait of a replica that finds its group serving, so that it can take the lead at once.
+// shortenHearing ends the wait and the doubt of a replica that finds its group serving, so that it can take the lead at once.
 func (s *server) shortenHearing(ctx context.Context) {
 	const askEvery = 50 * time.Millisecond
-	for h := &s.history.hearing; h.open() && sleep.For(ctx, askEvery); {
-		if _, err := s.forwarder.await(ctx, kv.Testimony{Commits: h.commits()}); err == nil {
-			h.until.Store(nil)
+	h, group := &s.history, s.forwarder.group
+	for pause := askEvery; group != nil && sleep.For(ctx, pause); {
+		era := embedded.EraOf(group.Status())
+		if pause = askEvery; !h.hearing.open() && h.doubts.settled.Load() == era {
+			pause = shard.TickEvery
+		} else if d, err := s.forwarder.await(ctx, kv.Testimony{Commits: h.hearing.commits()}); err == nil && !d.Doubtful {
+			h.hearing.until.Store(nil)
+			h.doubts.settled.Store(era)
 		}
 	}
 }

@@ -15,8 +15,13 @@
 - **Its cost:** About 25 bytes in each answer and each message of receipts, one or two small calls after a client's last operation on a shard, and 2 s after a whole shard or a PostgreSQL server has started.
 - **What cannot be noticed:** Take a shard whose disks are copied at 0 ms, just after the managers have asked, and whose servers and clients all die at 100 ms. In one history it commits nothing
   in between, and returns with its own disks. In the other it confirms a write, and returns with the copies. Every survivor holds the same bytes in both, and the first is an
-  ordinary power cut, after which the shard must serve. A client that is paused or cut off looks just like a dead one, so the shard serves until that client returns, and stops then.
-  The shard cannot wait for it by name, since it may have started after the copy.
+  ordinary power cut, after which the shard must serve.
+  A node kills a process that has not answered for a minute, so such a process counts among the dead.
+- **A witness that was paused or cut off:** The shard served after those 2 s, until the witness returned. It cannot name its clients, but the managers can, since they log every holder of a lease.
+  A server now raises a doubt after its start, a ballot or a start of its database. The leading manager asks each node whose lease outlasted its last look at the shard, and the node
+  asks its processes. The log keeps a silent holder until every shard has been seen after its lease.
+- **Its cost:** A shard that restarts as a whole waits for a machine that fell silent with it, for any time, or for `placewell shard vouch`. With every machine up, it waits about 0.3 s more.
+  Each node and process keeps one more call open.
 - **Weighed, and not built:** The instant in an answer cannot stand for its commit, since it may be that of a batch which rightly never committed.
   Logging each commit with the managers before it is confirmed would put them on every write's path.
 - **A wrong turn:** The first draft stored why a shard had stopped in a new flag, which a server of v0.7.0 beside it could not have read.
@@ -29,4 +34,7 @@
 The tests of the last fix that start servers were seen to fail without it, where they show a loss, and were run 20 times with the race detector on a busy host.
 Those runs showed three faults in the tests: a fake connection that ignored deadlines, a client that never learned of a new leader, and a write that was rightly in doubt across a generation.
 
-**Expected failure.** `TestOldDisksDoNotServeWhileTheirOnlyWitnessIsCutOff` shows that a confirmed record reads as absent until its client returns. It did so in 20 of 20 runs with the race detector, beside a CPU load.
+The silent witness has `TestOldDisksDoNotServeWhileTheirOnlyWitnessIsCutOff`, `TestEveryLeaderWaitsForAMachineThatFellSilentWithItsShard`,
+`TestAServerThatRanOnDoubtsAMajorityThatRestarted` and, on real processes, `TestARestartedShardWaitsForASilentMachine`.
+
+**Expected failure.** `TestOldDisksDoNotServeOnceTheirOnlyWitnessHasDied` shows what cannot be noticed.

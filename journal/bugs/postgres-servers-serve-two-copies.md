@@ -15,7 +15,13 @@
 - **A hole beside that:** A roll call asked again and again for a silent server's last commit, but only once for its database. A server now counts as heard only once it has given both.
 - **Its cost:** While a server is silent, a start of the database or a new leader of the managers pauses the shard for about 4 s, where a start took 2 s. A server that reaches neither the managers nor all its peers stops
   serving. The leading manager makes one quorum round and one more call for each reminder of a PostgreSQL server.
-- **What no lease can tell:** A copy that takes over from a server which nobody reaches looks just like a failover. The writes that only that server confirmed are noticed when it, or one of its clients, reaches the others.
+- **A server that nobody reaches:** A copy took over from it once its lease had ended, without the writes that only that server had confirmed. But each of those has a client. Unless a roll call
+  is answered by servers that have all run on, a new database now [waits for every machine](old-disks-lose-writes-unnoticed.md), or for `shard vouch`. The machines are asked
+  only once the server has its lease, when the other can confirm no more. The test is `TestACopyDoesNotTakeOverFromAServerThatNobodyReaches`.
+- **Left open:** A promoted standby does not wait, unless the servers have `--postgres-no-failover`. The first draft made it wait, and then the loss of a zone that held
+  the primary, a server and some machines would have needed an operator. The manual allows only the synchronous standby to be promoted. If another is, the survivors hold the same bytes as
+  after a right failover from an idle primary, and PostgreSQL does not tell a standby whether it is synchronous. The loss is noticed when that server or a client returns.
+  `TestAnAsynchronousStandbyDoesNotTakeOverFromAServerThatNobodyReaches` is expected to fail.
 - **Tests:** `TestAServerDoesNotServeACopyWhileAnotherUsesTheOriginal`, `TestACopyIsNotResumedWhileAServerIsSilent`, `TestServersThatAreCutApartDoNotServeTwoDatabases`,
   `TestAServerThatOnlyClientsReachStopsBeforeACopyServes` and `TestAnUmpireLetsEveryLeaseEndBeforeItGrantsAnotherDatabase`.
 

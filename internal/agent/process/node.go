@@ -23,6 +23,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/failure"
 	"github.com/placewell/placewell/internal/cluster/scrape"
+	"github.com/placewell/placewell/internal/cluster/testimony"
 	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/batchpoll"
@@ -91,6 +92,7 @@ func serveNode(ctx context.Context, program *decl.Program) error {
 		garbage.Expect(heap)
 	}
 	garbage.Limit()
+	go testimony.Give(context.WithoutCancel(ctx), node, func(context.Context) (kv.Testimonies, error) { return m.store.Testimonies(), nil })
 	m.apply(control.ProcessOrders{}, orders)
 
 	failed := make(chan error, 3)

@@ -31,6 +31,7 @@ var (
 		uint16(admin.OpRearrange):       "move slots",
 		uint16(admin.OpForgetShards):    "forget the shards",
 		uint16(admin.OpResetShards):     "reset shards",
+		uint16(admin.OpVouch):           "vouch for shards",
 		uint16(admin.OpBeginGeneration): "begin a generation",
 		uint16(admin.OpAnnounceRestore): "restore the store",
 		uint16(admin.OpOrderRestore):    "restore the store",

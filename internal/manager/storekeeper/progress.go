@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/store/kv"
@@ -28,6 +29,14 @@ type shardProgress struct {
 type progress struct {
 	mu     sync.Mutex
 	shards map[kv.ShardID]shardProgress
+	// shown has, by kv.ShardID, a clock.Time. No commit that the shard confirmed before then is later than its Seen.
+	shown sync.Map
+}
+
+func (p *progress) shownAt(shard kv.ShardID) clock.Time {
+	found, _ := p.shown.Load(shard)
+	at, _ := found.(clock.Time)
+	return at
 }
 
 func (p *progress) all() map[kv.ShardID]shardProgress {
@@ -123,13 +132,23 @@ func (k *Keeper) changeProgress(change func()) {
 	}
 }
 
+// LoggedUpTo returns a time before which the log has every shard's commits. No later leader needs to ask a machine whose lease had ended by then.
+func (k *Keeper) LoggedUpTo() clock.Time { return clock.Time(k.loggedUpTo.Load()) }
+
 func (k *Keeper) logProgress(context.Context) error {
-	logged, err := progressKey.Get(k.leader.Log())
-	known := k.progress.all()
-	if err != nil || maps.Equal(logged, known) || !k.leader.Upgraded() {
-		return err
+	upTo := clock.Now()
+	if shards := k.shards.Load(); shards != nil {
+		for _, i := range shards.Present() {
+			upTo = min(upTo, k.progress.shownAt(shards.ID(i)))
+		}
 	}
-	if err := k.leader.Commit(progressKey.Set(known)); !errors.Is(err, replica.ErrDiskFull) {
+	logged, err := progressKey.Get(k.leader.Log())
+	if known := k.progress.all(); err == nil && !maps.Equal(logged, known) && k.leader.Upgraded() {
+		err = k.leader.Commit(progressKey.Set(known))
+	}
+	if err == nil {
+		k.loggedUpTo.Store(int64(upTo))
+	} else if !errors.Is(err, replica.ErrDiskFull) {
 		return err
 	}
 	return nil // The status shows a full disk, and the next look tries again.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/notice"
@@ -34,7 +35,8 @@ type watchedShard struct {
 	log       sync.Map
 	client    *kv.Client
 	// confirm, if set, says whether the manager still leads.
-	confirm func() error
+	confirm   func() error
+	witnesses []Witness
 }
 
 func (w *watchedShard) Get(key []byte) ([]byte, io.Closer, error) {
@@ -79,6 +81,7 @@ func (w *watchedShard) leadUntil(what string, holds func(*Keeper) bool) {
 		Logger: slog.New(slog.DiscardHandler), Dialer: w.dialer(pki.Manager), Notices: new(notice.Board), Changed: new(sleep.Bell),
 		Log: func() replica.Getter { return w }, Upgraded: func() bool { return true },
 		Rollouts: func() *rollout.State { return new(rollout.State) }, Fleet: func() fleet.Snapshot { return fleet.Snapshot{} },
+		Witnesses: func(clock.Time) []Witness { return w.witnesses },
 		Confirm: func(context.Context) error {
 			if w.confirm == nil {
 				return nil

@@ -4,6 +4,7 @@
 //	watch.go        keeps the shard map true to the shards
 //	progress.go     remembers how far each shard has come
 //	reminders.go    reminds the shards' servers of that
+//	inquiry.go      asks the machines whether a shard that has restarted lacks writes
 //	seals.go        keeps the catalog of schemas true to the records
 //	histories.go    keeps a copy of the tables' fields in the store
 //	backup.go       gives out the plan of the continuous backup
@@ -22,6 +23,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/notice"
@@ -45,6 +47,8 @@ type Leader struct {
 	Authority  *pki.Authority
 	Notices    *notice.Board
 	Fleet      func() fleet.Snapshot
+	// Witnesses returns the machines that may have used the store since a time, and may still run.
+	Witnesses func(since clock.Time) []Witness
 
 	// Log reads the managers' state, and Commit changes it. End ends the leader's term.
 	Log    func() replica.Getter
@@ -91,6 +95,9 @@ type Keeper struct {
 	// restoreSeen is no earlier than the last announcement of a restore. Editing guards it.
 	restoreSeen time.Time
 	progress    progress
+	inquiries   inquiries
+	// loggedUpTo is a clock.Time; see LoggedUpTo.
+	loggedUpTo atomic.Int64
 	// remembered is the latest map that a node has on its disk, and doubted the last that was not taken.
 	// Postponed is the last that could not be judged, because a shard was silent.
 	remembered, doubted, postponed atomic.Pointer[kv.Map]
@@ -103,6 +110,7 @@ type Keeper struct {
 // New returns a Keeper of the logged map, which may be nil, for the term that ends with ctx.
 func New(ctx context.Context, leader Leader, shards *kv.Map) *Keeper {
 	k := &Keeper{leader: leader, ctx: ctx, Editing: sleep.NewMutex(), began: time.Now(), restoreSeen: time.Now()}
+	k.inquiries.open = map[kv.Doubt]*inquiry{}
 	var err error
 	if k.progress.shards, err = progressKey.Get(leader.Log()); err != nil {
 		leader.End(err)

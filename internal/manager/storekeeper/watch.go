@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/store/kv"
@@ -80,6 +81,7 @@ func (k *Keeper) SilenceLasts() bool {
 
 // watch looks at the shards, and brings each up to the map, the version floor and the format.
 func (k *Keeper) watch(ctx context.Context) error {
+	asked := clock.Now()
 	topology, err := k.Discover(ctx)
 	if err != nil {
 		return err
@@ -101,7 +103,7 @@ func (k *Keeper) watch(ctx context.Context) error {
 	defer cancel()
 	damaged := topology.Damaged()
 	for i, in := range topology.Shards {
-		if !in.Answered() || in.Held || in.Stopped {
+		if !in.Answered() || in.Held || in.Stopped || in.Doubtful {
 			continue
 		}
 		if k.predatesUpgrade(topology.Map.ID(i), in) {
@@ -132,6 +134,7 @@ func (k *Keeper) watch(ctx context.Context) error {
 		}
 		if in.Split == "" && !slices.Contains(damaged, i) {
 			k.changeProgress(func() { k.progress.confirm(topology.Map.ID(i), in.Mark) })
+			k.progress.shown.Store(topology.Map.ID(i), asked)
 		}
 	}
 	return errors.Join(err, k.forgetAbandonedRestore(topology))

@@ -29,6 +29,7 @@ type channel struct {
 	process *process
 	version func() control.Version
 	changed func()
+	dismiss func() // as a witness
 
 	mu           sync.Mutex
 	orders, sent control.ProcessOrders
@@ -64,6 +65,7 @@ func (s *Supervisor) openChannel(conn net.Conn, p *process, version func() contr
 		return control.None{}, nil
 	})
 	control.Admit.Handle(mux, s.admit)
+	c.dismiss = s.Witnesses.Seat(mux)
 	failure.Send.Handle(mux, func(_ context.Context, records []failure.Record) (struct{}, error) {
 		for _, r := range records {
 			s.config.Logs.Failures.Add(r)
@@ -172,6 +174,7 @@ func withdrawn(status control.ProcessStatus) control.ProcessStatus {
 
 func (c *channel) close() {
 	c.server.Close()
+	c.dismiss()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.heard()

@@ -23,6 +23,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/cluster/notice"
+	"github.com/placewell/placewell/internal/cluster/testimony"
 	"github.com/placewell/placewell/internal/gateway/overload"
 	"github.com/placewell/placewell/internal/node/logbook"
 	"github.com/placewell/placewell/internal/node/supervisor/budget"
@@ -55,6 +56,9 @@ type Config struct {
 
 // Supervisor runs the processes of one machine.
 type Supervisor struct {
+	// Witnesses has every process that runs.
+	Witnesses testimony.Panel
+
 	config  Config
 	running sync.WaitGroup
 	meter   func() time.Duration

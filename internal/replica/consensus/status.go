@@ -29,6 +29,8 @@ type Status struct {
 	Fetched uint64         // the bytes of copies of the state that this incarnation has fetched
 	// DiskFailing means that its disk has stalled, or has failed a read or a probe. A full disk is not failing.
 	DiskFailing bool `cbor:",omitempty"`
+	// Ballot is the term of the last election without a trusted majority in which this incarnation voted, or 0.
+	Ballot uint64 `cbor:",omitempty" json:"-"`
 	// Adrift means that it is empty, and that the group from which it has heard has had no leader for some seconds.
 	Adrift bool `cbor:",omitempty"`
 	// Full means that its disk is nearly full, or has no room for a copy that it was offered.
@@ -80,7 +82,7 @@ func (c *Core) Status() Status {
 		Address: c.config.Address, Bootstrapped: c.group != 0, Group: c.group, Trusted: c.trustState.trusted,
 		Leading: c.leading(), Leader: c.leader(), Term: c.hard.Term, Applied: c.log.applied.Index,
 		Waiting: c.waiting(), DiskFailing: c.disk.trouble != "" || c.disk.waited(c.now) >= namedStallTicks,
-		Incarnation: c.config.Incarnation, Full: c.disk.full, Adrift: c.adrift(),
+		Incarnation: c.config.Incarnation, Full: c.disk.full, Adrift: c.adrift(), Ballot: c.election.ballotVote.term,
 	}
 	for i, address := range c.addresses {
 		m, seat := Member{Address: address}, uint64(i+1)

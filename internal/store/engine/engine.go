@@ -112,6 +112,10 @@ type Reading struct {
 	MayRewind bool
 	// Database tells one start of a database from every other, and from every copy. It is 0 unless MayRewind is set.
 	Database uint64
+	// Era changes whenever the engine cannot prove that the rows descend from those that it gave before.
+	Era uint64
+	// Promoted means that the database ran as a standby in this era. Only a synchronous one may be promoted, and that has every commit.
+	Promoted bool
 	// Exact says that the shard and all its clients have this one clock, so it cannot be fast.
 	Exact bool
 }

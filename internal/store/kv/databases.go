@@ -74,6 +74,8 @@ func (c *Client) compare(ctx context.Context, first Inspection, others []string)
 			if found.Stopped {
 				found = in
 			}
+		case found.Doubtful && !in.Doubtful:
+			found = in
 		}
 	}
 	found.Split, found.Unheard = split, unheard

@@ -58,6 +58,8 @@ type Inspection struct {
 	Rewound bool `cbor:",omitempty"`
 	// Mark is where its rows stand, if they keep their history.
 	Mark Mark `cbor:",omitzero"`
+	// Doubtful means that the server needs a Verdict on the rows. Restarted means that it has trusted none since it started.
+	Doubtful, Restarted bool `cbor:",omitempty"`
 	// Database is the engine.Reading.Database of the server that gave the account.
 	Database uint64 `cbor:",omitempty"`
 	// Split names two servers that use different databases, and Unheard one that did not show its own.

@@ -54,6 +54,8 @@ type Description struct {
 	Waiting string `cbor:",omitempty"`
 	// Stopped, in the reply to OpAwait, is as in Inspection.
 	Stopped bool `cbor:",omitempty"`
+	// Doubtful, in the reply to OpAwait, is as in Inspection.
+	Doubtful bool `cbor:",omitempty"`
 	// Receipts, in the reply to OpAwait, means that its followers may relay them.
 	Receipts bool
 	// Time, in the reply to OpAwait, is a date for Ticket.Issued.

@@ -14,8 +14,8 @@ import (
 var (
 	// OpRemind gives a server a Reminder.
 	OpRemind = rpc.Op[Reminder, Standing](200)
-	// OpRecall returns the last Reminder that a server was given, or the zero one.
-	OpRecall = rpc.Op[struct{}, Reminder](201)
+	// OpRecall returns the last Reminder that a server was given, or the zero one. The server passes the request's Doubt on to the managers.
+	OpRecall = rpc.Op[Standing, Reminder](201)
 )
 
 // A Reminder is what the managers know of a shard's history.
@@ -34,13 +34,16 @@ type Reminder struct {
 	Age time.Duration `cbor:",omitempty"`
 	// Granted is a Bid that the server has made, if the Umpire has granted that.
 	Granted Bid `cbor:",omitzero"`
+	// Verdict, if set, answers a Doubt that the server has raised.
+	Verdict *Verdict `cbor:",omitempty"`
 }
 
 // A Standing is a server's reply to a Reminder.
 type Standing struct {
 	// Mark is that of the server's own last commit.
 	Mark
-	Bid Bid `cbor:",omitzero"`
+	Bid   Bid   `cbor:",omitzero"`
+	Doubt Doubt `cbor:",omitempty"`
 	// Stopwatch is the server's, for the next Reminder.
 	Stopwatch uint64
 }
@@ -52,7 +55,12 @@ func (c *Client) Remind(ctx context.Context, address string, reminder Reminder) 
 
 // Recall calls OpRecall at one server.
 func (c *Client) Recall(ctx context.Context, address string) (Reminder, error) {
-	return callServer(ctx, c, address, OpRecall)
+	return c.RecallFor(ctx, address, 0)
+}
+
+// RecallFor is Recall by a server that may have a doubt.
+func (c *Client) RecallFor(ctx context.Context, address string, doubt Doubt) (Reminder, error) {
+	return callServerWith(ctx, c, address, OpRecall, Standing{Doubt: doubt})
 }
 
 // StopIfOutdated stops a shard whose leader runs release.Previous, and so heeds no reminder. It needs no link, which may refuse such a leader.

@@ -32,6 +32,8 @@ type RollAnswer struct {
 	Database uint64
 	// Whole means that it has given both. It then needs a new lease to serve from any other database.
 	Whole bool
+	// Sure means that it has not restarted since it last used the rows, so no old disk can have given Mark.
+	Sure bool
 }
 
 // CallRoll returns what each server of a shard has answered when ctx ends.
@@ -66,7 +68,7 @@ func (c *Client) askForRoll(ctx context.Context, shard ShardID, address string, 
 		return err
 	}
 	if in, err := OpInspect.Call(ctx, conn, struct{}{}); err == nil && in.Settings.ID() == shard && !in.Stopped {
-		answer.Database = in.Database
+		answer.Database, answer.Sure = in.Database, !in.Restarted
 	}
 	err = askLastCommit()
 	answer.Whole = err == nil

@@ -143,8 +143,8 @@ func (s *search) await(rank int, address string, via uint16) {
 				}
 				rank = 0
 			}
-			if p.description.Stopped {
-				rank += len(s.listed) // Only this server may have been pointed at an old copy.
+			if p.description.Stopped || p.description.Doubtful {
+				rank += len(s.listed) // Only this server may have restarted, or been pointed at an old copy.
 			}
 			if p.description.Database != "" {
 				_, err = a.wait(nil, time.Duration(rank)*precedence, errClosed)

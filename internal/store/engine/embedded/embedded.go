@@ -60,6 +60,8 @@ type Engine struct {
 	opened    time.Time
 	fullUntil atomic.Int64 // a clock.Time
 
+	// confirmed is the status in the latest term of a view.
+	confirmed  atomic.Pointer[replica.Status]
 	missesLeft atomic.Int64 // until the next filter is built
 	filtering  atomic.Bool  // one is being built
 
@@ -143,17 +145,25 @@ func (e *Engine) View(ctx context.Context, read func(engine.Reader) error) error
 	}
 	defer r.close()
 	r.held.summary = summary{}
-	return read(view{r, term})
+	status := e.confirmed.Load()
+	if status == nil || status.Term < term {
+		status = new(e.Status())
+		e.confirmed.Store(status)
+	}
+	return read(view{r, term, EraOf(*status)})
 }
 
 // A view is a reader of the state that the leader of a term has confirmed.
 type view struct {
 	*reader
-	term uint64
+	term, era uint64
 }
 
 // Clock implements engine.ClockReader.
-func (v view) Clock() engine.Reading { return engine.Reading{Lineage: lineageOf(v.term)} }
+func (v view) Clock() engine.Reading { return engine.Reading{Lineage: lineageOf(v.term), Era: v.era} }
+
+// EraOf returns a replica's engine.Reading.Era, which is never 0. A ballot takes the best of the disks, which may all be old.
+func EraOf(status replica.Status) uint64 { return 1 + status.Ballot }
 
 func lineageOf(term uint64) uint64 { return 1 + replica.RecoveryEpoch(term) }
 

@@ -66,7 +66,7 @@ func (e *Engine) begin(ctx context.Context) (*txn, error) {
 }
 
 func (t *txn) Clock() engine.Reading {
-	return engine.Reading{Clock: t.engine.clock, Time: time.Since(t.engine.opened), Lineage: lineageOf(t.chain.term)}
+	return engine.Reading{Clock: t.engine.clock, Time: time.Since(t.engine.opened), Lineage: lineageOf(t.chain.term), Era: EraOf(t.engine.status)}
 }
 
 func (t *txn) Full() bool { return t.full }

@@ -27,7 +27,7 @@ const (
 	// database's id does when a copy takes its place. Neither does when the database starts from
 	// older files, or a standby that lagged is promoted.
 	readClock = `SELECT pg_postmaster_start_time(), clock_timestamp(), pg_relation_filenode('placewell_rows'), 'placewell_rows'::regclass::oid,
-		` + originWriter + `, (SELECT oid FROM pg_database WHERE datname = current_database()), ` + hasTripwire
+		` + originWriter + `, (SELECT oid FROM pg_database WHERE datname = current_database()), pg_last_wal_receive_lsn() IS NOT NULL, ` + hasTripwire
 	// sameOrigin fails unless the origin is still as readClock found it. An operator's restore does not take
 	// lockRows. But it replaces the head, so it has either ended once that is written, or waits for the commit.
 	sameOrigin = `SELECT 1 / (` + originWriter + ` = $1)::int`
@@ -111,7 +111,8 @@ func (t *txn) queueClock() {
 		var started, now time.Time
 		var file, table, database uint32
 		var origin uint64
-		err := row.Scan(&started, &now, &file, &table, &origin, &database, &t.hasTripwire)
+		var streamed bool
+		err := row.Scan(&started, &now, &file, &table, &origin, &database, &streamed, &t.hasTripwire)
 		if origin != 0 {
 			origin |= uint64(database) << 32
 		}
@@ -120,6 +121,7 @@ func (t *txn) queueClock() {
 			Clock: name, FormerClock: name ^ bits.Reverse64(uint64(file)), Time: now.Sub(started), Lineage: origin, MayRewind: true,
 			Database: name ^ bits.Reverse64(uint64(database)<<32|uint64(table)),
 		}
+		t.reading.Era, t.reading.Promoted = t.reading.Database, streamed && !t.engine.noFailover
 		if err == nil && !slices.Contains([]uint64{0, t.reading.Database}, t.engine.database.Swap(t.reading.Database)) {
 			t.engine.Reconnect()
 		}

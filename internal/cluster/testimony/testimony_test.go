@@ -1,0 +1,53 @@
+package testimony
+
+import (
+	"context"
+	"net"
+	"testing"
+
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+func TestAPanelWaitsForEveryProcessThatRuns(t *testing.T) {
+	var panel Panel
+	seated := 0
+	seat := func(collect func(context.Context) (kv.Testimonies, error)) (dismiss func()) {
+		server, mux := new(rpc.Server), rpc.NewMux()
+		t.Cleanup(func() { server.Close() })
+		dismiss = panel.Seat(mux)
+		server.Handle("node", nil, mux.Accept)
+		ours, theirs := net.Pipe()
+		go server.ServeConn(ours)
+		go Give(t.Context(), must.Have(new(rpc.Dialer).Connect(t.Context(), theirs, rpc.Target{Service: "node"}))(t), collect)
+		seated++
+		must.Eventually(t, "the process has asked for a question", func() bool {
+			count := 0
+			for range panel.witnesses.Range {
+				count++
+			}
+			return count == seated
+		})
+		return dismiss
+	}
+	panel.Seat(rpc.NewMux()) // One of the previous release never asks.
+	asked, woken, commit := make(chan struct{}), make(chan struct{}), kv.Mark{Shard: 7, Clock: 1, Time: 2}
+	seat(func(context.Context) (kv.Testimonies, error) {
+		close(asked)
+		<-woken
+		return kv.Testimonies{commit.Shard: {Commits: []kv.Mark{commit}}}, nil
+	})
+	exit := seat(func(context.Context) (kv.Testimonies, error) { return nil, context.Canceled })
+	go func() {
+		<-asked
+		exit()
+		close(woken)
+	}()
+
+	all := kv.Testimonies{commit.Shard: {Commits: []kv.Mark{{Shard: 7, Clock: 1, Time: 1}}}}
+	must.Pass(t, panel.Hear(t.Context(), all))
+	if got := all[commit.Shard].Commits; len(got) != 1 || got[0] != commit {
+		t.Errorf("the panel gave %v, want %v", got, commit)
+	}
+}
