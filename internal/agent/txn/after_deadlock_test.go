@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/state"
@@ -30,10 +31,14 @@ func TestASecondTakeIsNoDeadlock(t *testing.T) {
 			return inTurn(pause(start), func(ctx context.Context) error { return state.Atomically(state.Outside(ctx), inTurn(steps...)) })
 		}
 		wantError(t, give(ctx), nil)
-		err := sideBySide(from(0, give, pause(500)), from(5, pause(20), addTo(0)), from(10, addTo(0), take, take))(ctx)
-		if !errors.Is(err, state.ErrAborted) {
-			wantError(t, err, nil)
+		wantError(t, sideBySide(from(0, give, pause(500)), from(5, pause(20), addTo(0)), from(10, addTo(0), take, take))(ctx), nil)
+
+		wantError(t, inTurn(give, give)(ctx), nil)
+		began := time.Now()
+		wantError(t, sideBySide(from(0, take, pause(20), take), from(5, take, take))(ctx), state.ErrAborted)
+		if took := time.Since(began); took > 300*time.Millisecond {
+			t.Errorf("two takes that wait for each other took %v of simulated time", took)
 		}
-		knownbug.Expect(t, "needless-aborts", err)
+		wantSpace(ctx, t, "hold", 0)
 	})
 }
