@@ -93,6 +93,9 @@ func (d *Declaration) edit(old []byte, use schema.Use, whole bool, change func(v
 	if err != nil {
 		return nil, err
 	}
+	if !whole && d.isUnchanged(old, data, use) {
+		return old, nil
+	}
 	if s.place > 0 {
 		if _, err := d.convert(before, s.place, 0); err != nil {
 			return nil, err

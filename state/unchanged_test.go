@@ -1,0 +1,85 @@
+package state_test
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/state"
+	"github.com/placewell/placewell/state/statetest"
+)
+
+// abortsAReader stores a value, deploys a later table, and reports whether an Update there aborts a transaction that has read the record.
+func abortsAReader[Old, New any](t *testing.T, stored Old, later *state.Table[New], change func(*New)) bool {
+	t.Helper()
+	store, earlier := statetest.NewStore(t), statetest.NewTable[Old]("accounts")
+	must.Pass(t, earlier.Put(store.Deploy(earlier).Context(), "k", stored))
+	err := state.Atomically(store.DeployBreaking(later).Context(), func(ctx context.Context) error {
+		_, _, err := later.Get(ctx, "k")
+		must.Pass(t, err)
+		_, err = later.Update(state.Outside(ctx), "k", func(value *New, _ bool) error {
+			change(value)
+			return nil
+		})
+		return err
+	})
+	if !errors.Is(err, state.ErrAborted) {
+		must.Pass(t, err)
+	}
+	return err != nil
+}
+
+func TestAnUpdateThatChangesNothingAbortsNoReaderAfterADeploy(t *testing.T) {
+	type account struct {
+		Note  string
+		Cents int
+		Port  portCode
+		Lines []struct{ A int }
+	}
+	type shorter struct{ Cents int }
+	type longer struct {
+		Lines []struct{ B, A int }
+		Limit int
+		Cents int
+		Port  portCode
+		Note  string
+	}
+	stored := account{"note", 1, portCode{"LIS"}, []struct{ A int }{{1}}}
+	if abortsAReader(t, stored, statetest.NewTable[shorter]("accounts"), func(*shorter) {}) {
+		t.Error("it wrote after a field was removed")
+	}
+	if abortsAReader(t, stored, statetest.NewTable[longer]("accounts"), func(*longer) {}) {
+		t.Error("it wrote after fields were added")
+	}
+	for i, change := range []func(*longer){func(a *longer) { a.Limit++ }, func(a *longer) { a.Lines[0].B++ }, func(a *longer) { a.Lines = nil }} {
+		if !abortsAReader(t, stored, statetest.NewTable[longer]("accounts"), change) {
+			t.Errorf("change %d was not written", i)
+		}
+	}
+}
+
+// A portCode is read in any case, and written in capitals.
+type portCode struct{ code string }
+
+func (p portCode) MarshalBinary() ([]byte, error) { return []byte(p.code), nil }
+
+func (p *portCode) UnmarshalBinary(text []byte) error {
+	if p.code = string(text); respellsPorts {
+		p.code = strings.ToUpper(p.code)
+	}
+	return nil
+}
+
+var respellsPorts bool
+
+func TestAnUpdateThatChangesNothingStoresANewSpelling(t *testing.T) {
+	ports := statetest.NewTable[portCode]("ports")
+	ctx := statetest.NewStore(t).Deploy(ports).Context()
+	must.Pass(t, ports.Put(ctx, "k", portCode{"lis"}))
+	respellsPorts = true
+	must.Have(ports.Update(ctx, "k", func(*portCode, bool) error { return nil }))(t)
+	respellsPorts = false
+	expect(ctx, t, ports, portCode{"LIS"})
+}
