@@ -69,6 +69,9 @@ func each(ctx context.Context, store kv.Store, kind string, state State, r kv.Qu
 
 // Any reports whether the store has a task of a kind. It reads all the states at once, since a Survey misses a task that passes from one to another.
 func Any(ctx context.Context, store kv.Store, kind string) (bool, error) {
+	if err := kv.ClearQueues(ctx, store, SpacePrefix+kind); err != nil {
+		return false, err
+	}
 	all := kv.QueueRange{From: until(Failed, 0).From, To: until(Running, never).To, Limit: 1, EverySlot: true}
 	for _, probe := range store.Map().Probes() {
 		if page, err := read(ctx, store, SpacePrefix+kind, probe, all); err != nil || len(page.Tasks) > 0 {

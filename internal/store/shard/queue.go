@@ -1,6 +1,9 @@
 package shard
 
-import "github.com/placewell/placewell/internal/store/kv"
+import (
+	"github.com/placewell/placewell/internal/base/field"
+	"github.com/placewell/placewell/internal/store/kv"
+)
 
 // readQueue answers kv.StepReadQueue.
 func (v *View) readQueue(r *kv.Request) kv.Answer {
@@ -49,6 +52,17 @@ func (v *View) walkQueue(space string, slot int, r kv.QueueRange, visit func(kv.
 			return
 		}
 	}
+}
+
+// locksInQueues returns the first locks on the records of a space, in all the slots that are served.
+func (v *View) locksInQueues(space string) (locks []kv.Lock) {
+	for _, slot := range v.queueSlots(space) {
+		prefix := recordKey(kv.Pin(lockSpace, slot, string(field.AppendBytes(nil, space))))
+		for _, row := range v.scan(prefix, prefix+"\xff\xff", kv.MaxLocks) {
+			locks = append(locks, v.lockIn(row.Key, row.Value))
+		}
+	}
+	return locks[:min(len(locks), kv.MaxLocks)]
 }
 
 // claimQueue answers kv.StepClaim. The count is the answer's revision, which the client's session remembers.
