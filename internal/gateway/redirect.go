@@ -1,10 +1,8 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -129,13 +127,13 @@ func (id *identity) links(encoded []byte) []ledger.Digest {
 	if err != nil {
 		return nil
 	}
-	method, target, noBody := id.r.Method, targetOf(to), ledger.BodySum{}
+	method, target, noBody := id.r.Method, relay.TargetOf(to), ledger.BodySum{}
 	// Some clients keep the method after 301 to 303 too, with or without the body.
 	all := []ledger.Digest{id.ownLink(), id.linkTo(method, target, id.sum)}
 	if answer.Status != http.StatusTemporaryRedirect && answer.Status != http.StatusPermanentRedirect {
 		all = append(all, id.linkTo(method, target, noBody), id.linkTo(http.MethodGet, target, noBody))
 	}
-	if host := hostName(to.Host); relay.MayMove(method) && answer.OnlyMoved() && host != hostName(id.r.Host) && host != "" {
+	if host := relay.HostName(to.Host); relay.MayMove(method) && answer.OnlyMoved() && host != relay.HostName(id.r.Host) && host != "" {
 		all = append(all, id.linkAt(host, target))
 	}
 	if method != http.MethodGet {
@@ -151,12 +149,12 @@ const anyTarget = ""
 
 // follows reports whether a stored redirect leads to this request.
 func (id *identity) follows(redirect ledger.Verdict) bool {
-	return redirect.HasLink(id.linkTo(id.r.Method, targetOf(id.r.URL), id.sum)) || redirect.HasLink(id.linkTo(id.r.Method, anyTarget, id.sum))
+	return redirect.HasLink(id.linkTo(id.r.Method, relay.TargetOf(id.r.URL), id.sum)) || redirect.HasLink(id.linkTo(id.r.Method, anyTarget, id.sum))
 }
 
 // movedHere reports whether a stored redirect sent this request from another host to its own.
 func (id *identity) movedHere(redirect ledger.Verdict) bool {
-	return redirect.Redirected() && relay.MayMove(id.r.Method) && redirect.HasLink(id.linkAt(hostName(id.r.Host), targetOf(id.r.URL)))
+	return redirect.Redirected() && relay.MayMove(id.r.Method) && redirect.HasLink(id.linkAt(relay.HostName(id.r.Host), relay.TargetOf(id.r.URL)))
 }
 
 // linkAt stands for this request's method and body at a host and target.
@@ -166,22 +164,13 @@ func (id *identity) linkAt(host, target string) ledger.Digest {
 
 // ownLink stands for every request with this one's method and URL.
 func (id *identity) ownLink() ledger.Digest {
-	return ledger.BodySum{}.Digest("from", id.key, id.r.Method, targetOf(id.r.URL))
+	return ledger.BodySum{}.Digest("from", id.key, id.r.Method, relay.TargetOf(id.r.URL))
 }
 
 // linkTo stands for a request that may be the next hop. It matches no link that v0.5.0
 // stored, because those come without their request's own, and so could let a retry run.
 func (id *identity) linkTo(method, target string, body ledger.BodySum) ledger.Digest {
 	return body.Digest("to", id.key, method, target)
-}
-
-// targetOf returns a path and query without escapes, which clients add as they see fit.
-func targetOf(u *url.URL) string {
-	query, err := url.QueryUnescape(u.RawQuery)
-	if err != nil {
-		query = u.RawQuery
-	}
-	return cmp.Or(u.Path, "/") + "?" + query
 }
 
 func isRedirect(status int) bool { return status/100 == 3 && status != http.StatusNotModified }

@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+
+	"github.com/placewell/placewell/internal/transport/relay"
 )
 
 // One program may serve several sites, such as a host, a port or a path prefix for each tenant. A
@@ -28,7 +30,7 @@ var (
 func (id *identity) appendSite(parts []string) []string {
 	var last string
 	if e := id.match.entry; e != nil && e.namesHost { // The host has chosen the handler, so it counts whatever it is.
-		last = hostName(id.r.Host)
+		last = relay.HostName(id.r.Host)
 		parts = append(parts, ":host", last)
 	}
 	if !slices.Contains(id.version.headers.perAttempt, "Host") {
@@ -83,21 +85,16 @@ func (id *identity) portIsGateways() bool {
 	if id.isProxied() {
 		return own && siteName(id.r.Host) == ""
 	}
-	return own || isAddress(hostName(id.r.Host))
+	return own || isAddress(relay.HostName(id.r.Host))
 }
 
 // siteName returns a host's name without its port, or "" if it is an IP address or names this machine.
 func siteName(hostPort string) string {
-	name := hostName(hostPort)
+	name := relay.HostName(hostPort)
 	if isAddress(name) || name == "localhost" || name == machineName() {
 		return ""
 	}
 	return name
-}
-
-func hostName(hostPort string) string {
-	u := url.URL{Host: strings.Trim(hostPort, " \t\"")}
-	return strings.TrimSuffix(strings.ToLower(u.Hostname()), ".")
 }
 
 func portOf(hostPort string) string {

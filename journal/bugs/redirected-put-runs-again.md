@@ -5,6 +5,9 @@
 - **Cause:** The gateway took every such redirect for one [to the canonical host](keyed-delete-loops-at-301.md), whose second run is the first to do any work.
 - **Fix:** The second run needs two things. The program must say, by 301 or 308, that the first host does not serve the URL. And its process must have seen no write, and no call that could hide one. It reports those in a trailer of the redirect, which the gateway drops.
 - **A hole in the first fix:** A model testing it left the write to a detached goroutine, and 20 of 20 keys charged twice. A write or call that begins after such a redirect is now refused. `TestWorkAfterAPermanentRedirectToTheSamePathIsRefused` was seen to fail without that, and passed 20 times under load.
+- **Holes in the second:** A model following a lead found that the process compared only paths. So it refused work after a redirect to the same host, or to another query. It also took the path from a field that a handler can change,
+  and that is empty if the path has an escape. The work then ran twice again. The process now keeps the address that it was sent, compares it as the gateway does, and allows the second run only if it will refuse the work.
+  `TestWorkAfterARedirectIsRefusedOnlyIfTheRequestMayRunAgain` was seen to fail in each way, and passed 20 times under load.
 - **Cost:** A keyed request can no longer follow a 302 or 307 that changes only the host, nor a 301 or 308 that comes after a remote call. A program that was built with v0.7.0 sends no trailer, so only its status counts.
 - **Tests:** `TestAKeyedPutRunsOnceAcrossHosts` and `TestWorkBeforeAPermanentRedirectIsNotRepeatedAtTheOtherHost`. Both were seen to fail without the fix, and passed 20 times under load.
 

@@ -1,7 +1,10 @@
 package relay
 
 import (
+	"cmp"
 	"net/http"
+	"net/url"
+	"strings"
 
 	"github.com/placewell/placewell/internal/base/outcome"
 )
@@ -29,13 +32,45 @@ func (x *Exchange) ActDetached() error {
 	return nil
 }
 
-// actedBeforeMoving is called as a permanent redirect ends.
+// actedBeforeMoving is called as a permanent redirect ends. If it reports false, a keyed request may run again at another host.
 func (x *Exchange) actedBeforeMoving() bool {
-	r := &x.request
-	if to, err := r.url.Parse(x.header.Get("Location")); err == nil && to.Path == r.url.Path && r.token != "" && MayMove(r.Method) {
-		x.effects.CompareAndSwap(hasNotActed, movedAway)
+	from := x.request.movable
+	if from == nil {
+		return false
 	}
-	return x.effects.Load() == hasActed
+	for name, values := range x.header {
+		if strings.EqualFold(name, "Location") && len(values) > 0 && from.differsOnlyInHost(values[0]) {
+			x.effects.CompareAndSwap(hasNotActed, movedAway)
+		}
+	}
+	return x.effects.Load() != movedAway
+}
+
+// An address is where a request was sent. Its handler may change the request itself.
+type address struct{ host, target string }
+
+func (a *address) differsOnlyInHost(location string) bool {
+	from, err := url.ParseRequestURI(a.target)
+	if err != nil {
+		return false
+	}
+	to, err := from.Parse(strings.TrimSpace(location))
+	return err == nil && TargetOf(to) == TargetOf(from) && to.Host != "" && HostName(to.Host) != HostName(a.host)
+}
+
+// HostName returns a host without its port, in one spelling.
+func HostName(hostPort string) string {
+	u := url.URL{Host: strings.Trim(hostPort, " \t\"")}
+	return strings.TrimSuffix(strings.ToLower(u.Hostname()), ".")
+}
+
+// TargetOf returns a path and query without escapes, which clients add as they see fit.
+func TargetOf(u *url.URL) string {
+	query, err := url.QueryUnescape(u.RawQuery)
+	if err != nil {
+		query = u.RawQuery
+	}
+	return cmp.Or(u.Path, "/") + "?" + query
 }
 
 // MayMove reports whether a keyed request may follow a redirect to its own path at another host. Its retry
