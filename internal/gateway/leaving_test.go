@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
@@ -53,4 +54,13 @@ func TestAnEventStreamThatTheRuntimeEndsIsNoFailure(t *testing.T) {
 		defer r.mu.Unlock()
 		return r.versions[1].entries[1].total.outcomes[done] == 1
 	})
+}
+
+// The server asks for that when it is short of descriptors, and event streams often say "keep-alive".
+func TestAHandlerCannotKeepAConnectionThatTheServerEnds(t *testing.T) {
+	r := newRig(t, func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("Connection", "keep-alive") })
+	w := httptest.NewRecorder()
+	w.Header().Set("Connection", "close")
+	r.ServeHTTP(w, httptest.NewRequest(http.MethodPost, "/only", nil))
+	r.expect(w, http.StatusOK, "done", "Connection", "close")
 }

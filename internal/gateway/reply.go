@@ -101,7 +101,7 @@ func (q *request) makeHead(status int, fields relay.Fields) int {
 	if isUnavailable(code) {
 		q.head = q.head.Without(grpcDetails).Set("Grpc-Status", []string{grpcCodes[unknown]}).Set(HandlerStatusHeader, []string{grpcCodes[refused]})
 	}
-	if status != http.StatusSwitchingProtocols && q.gateway.leaving.Load() {
+	if status != http.StatusSwitchingProtocols && q.w.Header()["Connection"] != nil {
 		q.head = q.head.Without("Connection") // It would replace the gateway's own.
 	}
 	q.status = status

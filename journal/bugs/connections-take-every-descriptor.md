@@ -7,7 +7,13 @@
 - **Fix:** At 15/16 of the descriptors the port accepts nothing, and new connections wait in the kernel. From just below that, each HTTP/1 response is the last on its connection, which races with no request.
   A hard limit needs an exact count. The old one counted a stream twice and a WebSocket not at all, so each connection now counts from its accept to its close.
 - **Cost:** One atomic load for each response.
-- **What remains:** HTTP/2 connections that are never idle for a second are not closed, so that many of them keep new clients waiting. The node keeps its own descriptors.
+- **What remains:** A chunked stream that goes straight to an HTTP/1 client does not end its connection, since Node's `fetch` would take a broken one for whole. Any other response does, and so does a second of rest.
 - **Tests:** `TestClientsGetOnlyTheirShareOfTheDescriptorsAndAllAreAnswered` failed without the limit. It and `TestAConnectionCountsUntilItClosesHoweverItIsServed` passed 20 runs beside a CPU load.
 
-**Expected failure.** `TestBusyHTTP2ConnectionsMakeRoomForANewClient` shows that busy HTTP/2 connections keep a new client waiting. It did so in 20 of 20 runs with the race detector, beside a CPU load.
+## HTTP/2, and other ways to keep a connection
+
+The first fix left busy HTTP/2 connections open, so they kept new clients waiting. So did a request that offered an upgrade, and a handler that set `Connection: keep-alive`.
+Now each of those ends its connection too. HTTP/2 does so by `GOAWAY`, after which the streams under way finish, and the client sends the later ones again.
+That costs each response a look in an empty map, in place of an atomic load.
+
+`TestBusyHTTP2ConnectionsMakeRoomForANewClient` and `TestAHandlerCannotKeepAConnectionThatTheServerEnds` failed without the fix, and passed 20 runs beside a CPU load.

@@ -147,10 +147,10 @@ func (s *Server) serveInFull(w http.ResponseWriter, r *http.Request) {
 	if ok {
 		h.take()
 	}
+	if s.endsConnections() {
+		w.Header().Set("Connection", "close") // On HTTP/2 this sends GOAWAY.
+	}
 	if ok && r.ProtoMajor == 1 {
-		if s.endsConnections() && r.Header.Get("Upgrade") == "" {
-			w.Header().Set("Connection", "close")
-		}
 		h.framing.serve(s.handler, w, r)
 		return
 	}

@@ -2,7 +2,6 @@ package express
 
 import (
 	"context"
-	"errors"
 	"net"
 	"net/http"
 	"testing"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 func TestBusyHTTP2ConnectionsMakeRoomForANewClient(t *testing.T) {
@@ -51,11 +49,9 @@ func TestBusyHTTP2ConnectionsMakeRoomForANewClient(t *testing.T) {
 				must.Pass(t, get())
 			}
 		}
-		wrong := errors.New("a new client has had no answer in 10 s of simulated time")
-		if len(answered) > 0 {
-			wrong = nil
-			must.Pass(t, <-answered)
+		if len(answered) == 0 {
+			t.Fatal("a new client has had no answer in 10 s of simulated time")
 		}
-		knownbug.Expect(t, "connections-take-every-descriptor", wrong)
+		must.Pass(t, <-answered)
 	})
 }
