@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -128,6 +127,7 @@ func stopBackupCommand() *cobra.Command {
 type pastFlags struct {
 	at      kv.Instant
 	scratch string
+	history archive.Choice
 }
 
 func addPastFlags(cmd *cobra.Command) *pastFlags {
@@ -141,8 +141,14 @@ func addPastFlags(cmd *cobra.Command) *pastFlags {
 		return nil
 	}
 	cmd.Flags().Var(parsedBy(parseAt), "at", "a `time` such as 2027-01-08T15:04:05Z (default the latest that the backup has)")
+	cmd.Flags().StringVar(&f.history.Name, "history", "", "the `name` of the history to read, if the command lists several")
 	cmd.Flags().StringVar(&f.scratch, "scratch", "", "a `directory` with room for one copy of the store (default $TMPDIR)")
 	return f
+}
+
+// askManagers lets the managers say which history is theirs.
+func (f *pastFlags) askManagers(o operator) {
+	f.history.Own, f.history.Cluster = o.BackupHistory, o.Home().Cluster().ID
 }
 
 func verifyBackupCommand() *cobra.Command {
@@ -150,20 +156,19 @@ func verifyBackupCommand() *cobra.Command {
 	cmd.Long = cmd.Short + ". It needs no cluster.\n\n" + targetHelp
 	flags := addPastFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return flags.withPast(cmd.Context(), args[0], func(past *restore.Past, opened *archive.Archive, catalog archive.Catalog) error {
-			for _, chain := range catalog {
+		return flags.withPast(cmd.Context(), args[0], func(past *restore.Past, opened *archive.Archive, chosen archive.Chosen) error {
+			for _, chain := range chosen.Catalog {
 				if err := opened.Verify(cmd.Context(), chain); err != nil {
 					return err
 				}
 			}
-			for _, window := range catalog.Windows() {
+			for _, window := range chosen.Windows() {
 				fmt.Fprintln(cmd.OutOrStdout(), window)
 			}
-			copies, err := opened.Copies(cmd.Context())
-			for _, name := range copies {
-				fmt.Fprintln(cmd.OutOrStdout(), "what a copy of the cluster wrote is left out, because of the object", name)
+			if len(chosen.Choices) > 1 {
+				fmt.Fprintf(cmd.OutOrStdout(), "%s\nthis is history %s\n", strings.Join(chosen.Choices, "\n"), archive.NameOf(chosen.History))
 			}
-			if err = cmp.Or(err, catalog.CheckGaps()); err != nil {
+			if err := chosen.CheckGaps(); err != nil {
 				return err
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), "the backup is whole, and restores the store as of", past.At)
@@ -173,18 +178,18 @@ func verifyBackupCommand() *cobra.Command {
 	return cmd
 }
 
-func (f *pastFlags) withPast(ctx context.Context, location string, use func(*restore.Past, *archive.Archive, archive.Catalog) error) error {
+func (f *pastFlags) withPast(ctx context.Context, location string, use func(*restore.Past, *archive.Archive, archive.Chosen) error) error {
 	opened, _, err := openArchive(location)
 	if err != nil {
 		return err
 	}
-	catalog, err := opened.Catalog(ctx, archive.EveryShard)
+	chosen, err := opened.Choose(ctx, f.history)
 	if err != nil {
 		return err
 	}
-	past, err := restore.Fetch(ctx, opened, catalog, f.at, f.scratch)
+	past, err := restore.Fetch(ctx, opened, chosen.Catalog, f.at, f.scratch)
 	if err != nil {
 		return err
 	}
-	return errors.Join(use(past, opened, catalog), past.Close())
+	return errors.Join(use(past, opened, chosen), past.Close())
 }

@@ -27,15 +27,15 @@ func restoreStoreCommand() *cobra.Command {
 	acceptLoss := cmd.Flags().Bool("accept-data-loss", false, "restore although the last writes and idempotency keys were never backed up")
 	return operate(cmd, func(ctx context.Context, o operator) error {
 		if isArchive(o.args[0]) {
-			return o.restoreArchive(ctx, restore.Store{At: flags.at, Scratch: flags.scratch, Replace: *replace, AcceptLoss: *acceptLoss})
+			return o.restoreArchive(ctx, flags, restore.Store{At: flags.at, Scratch: flags.scratch, Replace: *replace, AcceptLoss: *acceptLoss})
 		}
 		file, err := os.Open(o.args[0])
 		if err != nil {
 			return err
 		}
 		defer file.Close()
-		if slices.ContainsFunc([]string{"at", "replace"}, cmd.Flags().Changed) {
-			return errors.New("--at and --replace need a continuous backup, and this is a file of `placewell backup store`")
+		if slices.ContainsFunc([]string{"at", "history", "replace"}, cmd.Flags().Changed) {
+			return errors.New("--at, --history and --replace need a continuous backup, and this is a file of `placewell backup store`")
 		}
 		return o.restoreFile(ctx, file, *acceptLoss)
 	})
@@ -56,17 +56,15 @@ func (o operator) restoreFile(ctx context.Context, file io.ReadSeeker, acceptLos
 	})
 }
 
-func (o operator) restoreArchive(ctx context.Context, order restore.Store) (err error) {
+func (o operator) restoreArchive(ctx context.Context, flags *pastFlags, order restore.Store) (err error) {
 	if order.From, _, err = openArchive(o.args[0]); err != nil {
 		return err
 	}
 	order.KeySpace, order.Dialer, order.Managers = ledger.Space, o.Dialer, o.Client
 	order.Say = func(step string) { fmt.Fprintln(o.out, step) }
 	return o.restoreStore(ctx, func(store *kv.Client) error {
-		order.Client = store
-		if err := order.From.Outlive(ctx, o.Home().Cluster().ID); err != nil {
-			return err
-		}
+		flags.askManagers(o)
+		order.Client, order.History = store, flags.history
 		return order.Run(ctx)
 	})
 }
@@ -105,14 +103,8 @@ func restoreTableCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		opened, _, err := openArchive(o.args[1])
-		if err == nil {
-			err = opened.Outlive(ctx, o.Home().Cluster().ID)
-		}
-		if err != nil {
-			return err
-		}
-		return flags.withPast(ctx, o.args[1], func(past *restore.Past, _ *archive.Archive, _ archive.Catalog) error {
+		flags.askManagers(o)
+		return flags.withPast(ctx, o.args[1], func(past *restore.Past, _ *archive.Archive, _ archive.Chosen) error {
 			return o.copyTable(ctx, past, store, admin.CopiedTable{Name: *as, From: o.args[0], Seal: past.Seal()})
 		})
 	})

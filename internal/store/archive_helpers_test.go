@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -39,6 +40,10 @@ func (c *cluster) backupDirectory() kv.BackupTarget {
 
 // progress gives a shard's servers the plan, as the manager does, and returns its leader's progress.
 func (a *archived) progress(shard int) kv.BackupProgress {
+	if h := a.plan.History; h != nil {
+		topology := kv.DiscoverTopology(a.shards, a.manager.Inspector(a.t.Context()))
+		*h = h.Follow(&topology, a.plan.Given, 0, rand.Uint64())
+	}
 	for _, address := range a.shards.Shards[shard] {
 		ctx, cancel := context.WithTimeout(a.t.Context(), time.Second)
 		_ = a.manager.PlanBackup(ctx, address, a.plan) // The server may be down.

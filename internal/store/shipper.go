@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -40,10 +41,13 @@ type latestPlan struct {
 	atomic.Pointer[kv.BackupPlan]
 	// repeats counts the times that managers have given any.
 	repeats atomic.Uint64
+	// history came with the last, even if that was ignored.
+	history atomic.Pointer[kv.BackupHistory]
 }
 
 // Store ignores an order that is older than the one it has, as from managers that have gone back in time.
 func (l *latestPlan) Store(plan *kv.BackupPlan) {
+	l.history.Store(plan.History)
 	l.repeats.Add(1)
 	for old := l.Load(); old == nil || !precedes(*plan, old.Given); old = l.Load() {
 		// Managers that doubt a plan may have older keys than those with which it was first given.
@@ -98,15 +102,17 @@ func keptLog(state replica.Getter) uint64 {
 // runBackups ships whenever the server leads and has a plan, until ctx ends.
 func (s *server) runBackups(ctx context.Context) {
 	engine, ok := s.engine.(*embedded.Engine)
+	process := rand.Uint64()
 	for ok && sleep.For(ctx, shard.TickEvery) {
 		if plan := s.backups.plan.Load(); plan != nil && engine.Status().Leading {
-			(&shipper{server: s, group: engine.Group(), plan: *plan, managers: s.peers.Cluster()}).run(ctx)
+			(&shipper{server: s, group: engine.Group(), plan: *plan, tenant: archive.Tenant{Process: process}, managers: s.peers.Cluster()}).run(ctx)
 		}
 	}
 }
 
 func (s *shipper) run(ctx context.Context) {
 	began, _ := s.group.Status()
+	s.tenant.Term = began.Term
 	var in kv.Inspection
 	err := s.viewAnyShard(ctx, nil, func(v *shard.View) { in = v.Inspect() })
 	if err != nil || in.Held || in.Backup.Ended || in.Settings.Format < kv.DatedFormat || s.wallClock.read() == 0 {
@@ -154,7 +160,7 @@ func (s *shipper) pause(ctx context.Context, was kv.BackupProgress) {
 	}
 }
 
-// ship ships the log until ctx ends, or the target has lost the chain's end. It calls afterRound after each try.
+// ship ships the log until ctx ends, or the chain must be left. It calls afterRound after each try.
 func (s *shipper) ship(ctx context.Context, settings kv.Settings, afterRound func()) {
 	for err := s.join(ctx, settings); err != nil; err = s.join(ctx, settings) {
 		s.noteOutcome(ctx, &s.logFailed, err)
@@ -162,11 +168,12 @@ func (s *shipper) ship(ctx context.Context, settings kv.Settings, afterRound fun
 			return
 		}
 	}
+	s.update(func(p *kv.BackupProgress) { p.Joined = true })
 	for failing := false; ctx.Err() == nil; {
 		next := time.Now().Add(shipEvery)
 		err := s.shipLog(ctx)
 		s.noteOutcome(ctx, &s.logFailed, err)
-		if errors.Is(err, errChainLost) {
+		if errors.Is(err, errChainLost) || errors.Is(err, archive.ErrChainTaken) {
 			return
 		}
 		if failing && err == nil {
@@ -183,7 +190,7 @@ func (s *shipper) state() kv.BackupProgress {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	p := s.progress
-	p.Problem = p.Damage
+	p.Problem, p.Contested = p.Damage, s.tenant.Contested()
 	if err := cmp.Or(s.logFailed, s.baseFailed, s.auditFailed, s.pruneFailed); err != nil {
 		p.Problem = textOf(err)
 	}
@@ -218,7 +225,7 @@ func (s *shipper) noteOutcome(ctx context.Context, last *error, err error) {
 // shipLog ships the log at least as far as it goes now.
 func (s *shipper) shipLog(ctx context.Context) error {
 	noted := s.state()
-	noted.Problem = ""
+	noted.Joined, noted.Contested, noted.Problem = false, false, ""
 	// A shard that has stopped, or whose disk is full, refuses this and may still have log to ship.
 	_ = s.change(ctx, func(b *shard.Batch) { b.NoteProgress(noted) })
 	if noted.Ended {
@@ -238,8 +245,8 @@ func (s *shipper) shipLog(ctx context.Context) error {
 		return errHeld
 	}
 	settings := in.Settings
-	if in.Backup = noted; err == nil {
-		err = s.tenant.Renew(ctx, s.archive, in, s.managers, s.backups.plan.repeats.Load)
+	if err == nil {
+		err = s.renew(ctx, noted.Chain)
 	}
 	if err == nil {
 		err = s.noteRemovals(ctx, settings.Map, end.Instant)

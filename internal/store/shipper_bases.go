@@ -70,7 +70,7 @@ func (s *shipper) baseIsDue() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	old := s.seen.Instant().Time().Sub(s.progress.Base.Time()) > min(baseEvery, s.plan.Retention/2)
-	return s.logFailed == nil && s.progress.Needs != "" && (s.progress.Base == 0 || old || s.progress.Logged > max(size, leastLog))
+	return s.logFailed == nil && s.tenant.MayPutBase() && s.progress.Needs != "" && (s.progress.Base == 0 || old || s.progress.Logged > max(size, leastLog))
 }
 
 // shipBase ships the state's files.

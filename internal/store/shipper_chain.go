@@ -20,7 +20,10 @@ import (
 // formerSegment is more entries than a second has. It stands in for the length of a last segment that v0.7.0 did not note.
 const formerSegment = 1 << 13
 
-var errChainLost = errors.New("the target has lost the end of the shard's log")
+var (
+	errChainLost = errors.New("the target has lost the end of the shard's log")
+	errForked    = errors.New("the continuous backup has commits that this shard's log lacks")
+)
 
 // resume takes up the progress that the shard has committed, unless that was for the log of another origin.
 func (s *shipper) resume(in kv.Inspection, origin string) {
@@ -35,19 +38,20 @@ func (s *shipper) resume(in kv.Inspection, origin string) {
 	p.Origin = origin
 	s.progress = p
 	if was != origin {
-		s.beginChain(in.Settings)
+		s.beginChain(in.Settings, kv.Fork{}, 0)
 	}
 }
 
 // beginChain draws no random name, so the leaders of a stopped shard, which can commit none, all choose the same.
-func (s *shipper) beginChain(settings kv.Settings) {
+// Only a leader that has met a copy of its shard adds salt.
+func (s *shipper) beginChain(settings kv.Settings, fork kv.Fork, salt uint64) {
 	// A shard that was added or restored may have served already, and a restore to an earlier instant needs the keys of those requests.
 	start := s.group.LogStart()
 	s.update(func(p *kv.BackupProgress) {
 		number := fnv.New64a()
-		fmt.Fprint(number, p.Origin, p.Chain, uint64(p.Plan))
+		fmt.Fprint(number, p.Origin, p.Chain, uint64(p.Plan)+salt)
 		*p = kv.BackupProgress{
-			Plan: p.Plan, Target: p.Target, Retention: p.Retention, Origin: p.Origin, Damage: p.Damage,
+			Plan: p.Plan, Target: p.Target, Retention: p.Retention, Origin: p.Origin, Damage: p.Damage, Fork: fork,
 			Chain: archive.ChainName(settings, number.Sum64(), s.managers.ID), From: start, Index: start,
 		}
 	})
@@ -58,7 +62,7 @@ func (s *shipper) join(ctx context.Context, settings kv.Settings) error {
 	if err := s.checkClaim(ctx); err != nil {
 		return err
 	}
-	for {
+	for entered := ""; ; {
 		p := s.state()
 		chain, err := s.archive.LogFrom(ctx, p.Chain, cmp.Or(p.After, p.Index-min(p.Index, formerSegment)))
 		if err != nil {
@@ -69,21 +73,66 @@ func (s *shipper) join(ctx context.Context, settings kv.Settings) error {
 			s.noteDamage(errChainLost)
 		}
 		misnamed := chain.End() == archive.Segment{} && archive.ClusterOf(p.Chain) != s.managers.ID
-		if !lost && !misnamed {
-			if own, err := s.hasEndOf(ctx, chain); own || err != nil {
-				return err
-			}
-			s.log.Warn("the continuous backup has commits that this shard's log lacks, so it goes on in a new chain", "until", chain.End().Instant)
+		if lost || misnamed {
+			s.beginChain(settings, kv.Fork{}, 0)
+			continue
 		}
-		s.beginChain(settings)
+		// The end is checked again once the chain is entered, since another writer may have added to it until then.
+		if err = s.checkEndOf(ctx, chain); err == nil && entered == p.Chain {
+			return nil
+		} else if err == nil {
+			entered, err = p.Chain, s.tenant.Enter(ctx, s.archive, p.Chain)
+		}
+		if err := s.leaveChainFor(err, settings); err != nil {
+			return err
+		}
 	}
 }
 
-// hasEndOf reports whether the shard's log reaches the end of a chain, and has its last command. No two commands are alike.
-func (s *shipper) hasEndOf(ctx context.Context, chain *archive.Chain) (bool, error) {
+// leaveChainFor begins another chain if an error shows that the present one is not the shard's. It returns any other error.
+func (s *shipper) leaveChainFor(err error, settings kv.Settings) error {
+	p := s.state()
+	fork := p.Fork
+	if p.Instant != 0 {
+		fork = kv.Fork{Chain: p.Chain, Instant: p.Instant, Generation: p.Generation}
+	}
+	switch {
+	case errors.Is(err, errForked):
+		s.beginChain(settings, fork, 0)
+	case errors.Is(err, archive.ErrChainTaken):
+		s.beginChain(settings, fork, s.tenant.Process)
+	case errors.Is(err, archive.ErrDamaged):
+		s.noteDamage(err)
+		fallthrough
+	case errors.Is(err, replica.ErrTrimmed):
+		s.beginChain(settings, kv.Fork{}, 0)
+	default:
+		return err
+	}
+	s.log.Warn("the continuous backup goes on in a new chain", "cause", err)
+	return nil
+}
+
+// renew closes the chain if a copy of the shard writes it too.
+func (s *shipper) renew(ctx context.Context, chain string) error {
+	repeats := s.backups.plan.repeats.Load()
+	err := s.tenant.Renew(ctx, s.archive, chain, s.backups.plan.history.Load(), repeats)
+	if !errors.Is(err, archive.ErrChainTaken) {
+		return err
+	}
+	if term, deposed := s.group.Confirm(ctx); deposed != nil || term != s.tenant.Term {
+		return cmp.Or(deposed, err)
+	}
+	return cmp.Or(s.archive.CloseChain(ctx, chain), err)
+}
+
+// checkEndOf fails with errForked unless the shard's log reaches the end of a chain, and has its last command. No two commands are alike.
+func (s *shipper) checkEndOf(ctx context.Context, chain *archive.Chain) error {
 	p, end := s.state(), chain.End()
-	if end.Last <= p.Index {
-		return end == archive.Segment{} || end.Last == p.Index && end.Instant == p.Instant, nil
+	if end == (archive.Segment{}) || end.Last == p.Index && end.Instant == p.Instant {
+		return nil
+	} else if end.Last <= p.Index {
+		return errForked
 	}
 	var wanted []byte
 	if end.Instant != p.Instant {
@@ -95,26 +144,23 @@ func (s *shipper) hasEndOf(ctx context.Context, chain *archive.Chain) (bool, err
 			wanted = commands[len(commands)-1]
 			return nil
 		})
-		if errors.Is(err, archive.ErrDamaged) {
-			s.noteDamage(err)
-			return false, nil
-		} else if err != nil {
-			return false, err
+		if err != nil {
+			return err
 		}
 	}
 	found := wanted == nil
 	for after := p.Index; after < end.Last; {
 		commands, last, err := s.commands(ctx, after)
-		switch {
-		case errors.Is(err, replica.ErrTrimmed):
-			return false, nil
-		case err != nil || last <= after:
-			return false, err
+		if err != nil || last <= after {
+			return cmp.Or(err, errForked)
 		}
 		found = found || slices.ContainsFunc(commands, func(c []byte) bool { return bytes.Equal(c, wanted) })
 		after = last
 	}
-	return found, nil
+	if !found {
+		return errForked
+	}
+	return nil
 }
 
 // checkTarget fails unless the target is still the store's, and still the one that took the last segment.

@@ -40,6 +40,12 @@ func (c *Client) Restoring(ctx context.Context) (bool, error) {
 	return health.Restoring, err
 }
 
+// BackupHistory is an archive.Choice's Own.
+func (c *Client) BackupHistory(ctx context.Context) (kv.BackupHistory, error) {
+	health, err := call(ctx, c, OpCheckStore, struct{}{})
+	return health.History, err
+}
+
 // FinishRestore begins the generation of a store whose shards are all held by one attempt to restore a backup with the given seal.
 func (c *Client) FinishRestore(ctx context.Context, attempt uint64, seal []byte) error {
 	return c.beginGeneration(ctx, Generation{Cause: Restored, Seal: seal, Attempt: attempt})

@@ -93,6 +93,8 @@ type StoreHealth struct {
 	Asking bool `json:"asking,omitempty"`
 	// Backup is nil unless the store has a continuous backup.
 	Backup *BackupHealth `json:"backup,omitempty"`
+	// History is given only by OpCheckStore.
+	History kv.BackupHistory `cbor:"history,omitzero" json:"-"`
 }
 
 // Problem returns the gravest thing that is wrong, or "".

@@ -210,13 +210,15 @@ func (k *Keeper) spreadBackupPlan(ctx context.Context) error {
 	if topology.Map == nil {
 		return nil
 	}
+	var unlogged error
 	if plan, err := k.backupPlan(topology); shipsDespite(err) && plan.Given != 0 && (err == nil || anyHeard(topology)) { // Status shows the error.
+		plan.History, unlogged = k.followChains(topology, plan)
 		for _, address := range slices.Concat(topology.Map.Shards...) {
 			// A server that is away needs no plan, and a shard that has none shows in the backup's age.
 			calls.Go(func() { _ = k.client.PlanBackup(ctx, address, plan) })
 		}
 	}
-	return k.recordBackup(topology)
+	return errors.Join(unlogged, k.recordBackup(topology))
 }
 
 // followStore keeps the logged plan true to the store, and returns its Forgotten.

@@ -24,6 +24,9 @@ const (
 	reachKey      = records.Key[reach]("backup-reach")
 )
 
+const contestedTarget = "its target also holds another history of this store, such as a rehearsal's or that of the cluster which this is a copy of, " +
+	"so nothing is pruned, and a restore may need --history; run `placewell backup start` with an empty target"
+
 // A reach is the last instant to which the backup of a plan was known to restore the store, or 0.
 // Seen is when it last moved, by the managers' clock, since instants may run ahead of that.
 type reach struct{ Plan, Instant, Seen kv.Instant }
@@ -134,6 +137,8 @@ func judgeBackup(plan kv.BackupPlan, topology *kv.Topology, restorable reach, no
 			h.Problem = topology.Name(i) + " is on PostgreSQL, which leaves continuous backup to the database's own tools"
 		case obeys && in.Backup.Problem != "":
 			h.Problem = topology.Name(i) + ": " + in.Backup.Problem
+		case obeys && in.Backup.Contested && h.Problem == "":
+			h.Problem = contestedTarget
 		case now.Sub(logged.Time()) > backupLate && h.Problem == "":
 			h.Problem = fmt.Sprintf("%s has shipped nothing that is later than %v", topology.Name(i), logged)
 		}

@@ -72,7 +72,7 @@ func (k *Keeper) beginGeneration(ctx context.Context, topology *kv.Topology, ask
 	if err := k.client.RequireRelease(ctx, topology.Map); err != nil {
 		return next, err
 	}
-	if err := k.endRestore(); err != nil {
+	if err := k.endRestore(asked); err != nil {
 		return next, err
 	}
 	number, err := k.logGeneration(topology.Floor(), asked)

@@ -73,7 +73,7 @@ func (k *Keeper) OrderRestore(ctx context.Context, order kv.RestoreOrder) (none 
 		return none, errShardsChanging
 	}
 	k.restoreSeen = time.Now()
-	next := kv.RestoreOrder{Attempt: order.Attempt, Phase: max(order.Phase, logged.Phase)}
+	next := kv.RestoreOrder{Attempt: order.Attempt, Phase: max(order.Phase, logged.Phase), History: order.History, Rival: order.Rival}
 	if err := k.leader.Commit(restoreKey.Set(loggedRestore{topology.Map.Store(), next})); err != nil {
 		return none, err
 	}
@@ -106,11 +106,22 @@ func (k *Keeper) checkRestore(topology *kv.Topology, asked admin.Generation) err
 }
 
 // endRestore comes before each generation, so that no run goes on once a shard serves again.
-func (k *Keeper) endRestore() error {
-	if logged, err := k.restore(); err != nil || logged.Attempt == 0 {
+// If the generation is the run's own, the history that it has restored becomes the store's.
+func (k *Keeper) endRestore(asked admin.Generation) error {
+	logged, err := k.restore()
+	if err != nil || logged.Attempt == 0 {
 		return err
 	}
-	return k.leader.Commit(restoreKey.Delete())
+	if asked.Attempt != logged.Attempt {
+		return k.leader.Commit(restoreKey.Delete())
+	}
+	k.backup.planning.Lock()
+	defer k.backup.planning.Unlock()
+	own, err := backupHistoryKey.Get(k.leader.Log())
+	if err != nil {
+		return err
+	}
+	return k.leader.Commit(restoreKey.Delete(), backupHistoryKey.Set(own.Restored(logged.RestoreOrder)))
 }
 
 // checkFinish fails unless the attempt holds every shard, and no later one has taken over. A command of v0.7.0 names no attempt.

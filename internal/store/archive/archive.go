@@ -4,9 +4,9 @@
 // or a target that has lost the chain's end begin another. No object is changed once it is written, and each is checked when it is read.
 //
 //	placewell                              the format, and the cluster and store that write here
-//	clusters/TURN-ID-ROLE                  a cluster under whose managers the store has written here
-//	clusters/chain-PLACE-GENERATION-CHAIN  the order in which a shard's chains began
-//	clusters/copy-CHAIN                    a chain that a copy of the cluster wrote
+//	histories/note-NAME                    the chains that one cluster's managers had seen their store write
+//	histories/outlived-NAME-NAME           the first of two notes went on, although the second claims its place
+//	histories/writer-TERM-PROCESS-CHAIN    the leader that adds to a chain
 //	CHAIN/files/HASH-INSTANT               a file of the shard's database, which bases share
 //	CHAIN/bases/INDEX-INSTANT              a base: the names and objects of all its files at one moment
 //	CHAIN/log/AFTER-LAST-INSTANT-STATE     a segment: the commands in some entries of the log

@@ -23,6 +23,9 @@ type Chain struct {
 	needs   []need   // oldest first
 	entries []entry
 	sources []Source // oldest first
+	// until, unless it is 0, is the last instant at which the chain was in the catalog's history.
+	until    kv.Instant
+	disowned bool // as isMarked says
 }
 
 // A Run is segments with no entry missing between them. It is never empty.
@@ -44,8 +47,14 @@ const EveryShard = "shard-"
 // OneShard returns what the names of a shard's chains begin with.
 func OneShard(shard int) string { return fmt.Sprint(EveryShard, shard+1, "-") }
 
-// Catalog lists the chains of EveryShard, or of OneShard, apart from those of a copy of the cluster. A week's log has 600,000 objects for each.
+// Catalog lists the chains of EveryShard, or of OneShard. It fails with ErrWhichHistory if the target is contested.
 func (a *Archive) Catalog(ctx context.Context, shards string) (Catalog, error) {
+	chosen, err := a.choose(ctx, shards, Choice{})
+	return chosen.Catalog, err
+}
+
+// listChains lists those of every history. A week's log has 600,000 objects for each shard.
+func (a *Archive) listChains(ctx context.Context, shards string) (catalog Catalog, _ error) {
 	if _, err := a.label(ctx); err != nil {
 		return nil, err
 	}
@@ -53,7 +62,7 @@ func (a *Archive) Catalog(ctx context.Context, shards string) (Catalog, error) {
 	if err != nil {
 		return nil, err
 	}
-	turns, err := a.list(ctx, turnsFolder, "")
+	marks, err := a.list(ctx, marksFolder, "")
 	if err != nil {
 		return nil, err
 	}
@@ -62,10 +71,9 @@ func (a *Archive) Catalog(ctx context.Context, shards string) (Catalog, error) {
 		folder, _, _ := strings.Cut(name, "/")
 		folders[folder] = append(folders[folder], name)
 	}
-	var catalog Catalog
 	for folder, names := range folders {
-		c := &Chain{Name: folder}
-		if scans(folder, chainForm, &c.Shard, &c.Store, new(uint64), new(uint64)) && !isCopy(turns, folder) {
+		c := &Chain{Name: folder, disowned: isMarked(marks, folder)}
+		if scans(folder, chainForm, &c.Shard, &c.Store, new(uint64), new(uint64)) {
 			c.Shard--
 			c.add(names)
 			catalog = append(catalog, c)
@@ -78,6 +86,15 @@ func (a *Archive) Catalog(ctx context.Context, shards string) (Catalog, error) {
 		}
 	}
 	return catalog, nil
+}
+
+// marksFolder is where builds that noted no histories marked the chains of a copy of the cluster.
+const marksFolder = "clusters/"
+
+func isMarked(marks []string, chain string) bool {
+	return slices.ContainsFunc(marks, func(name string) bool {
+		return name == marksFolder+"copy-"+chain || strings.HasSuffix(name, fmt.Sprint("-", ClusterOf(chain), "-copy"))
+	})
 }
 
 // Refresh adds to each chain of a catalog the segments that were put since it was listed.

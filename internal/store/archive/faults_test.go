@@ -16,7 +16,6 @@ import (
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/transport/pki"
 )
 
 // A faulty place asks fault before each call, and about each name of a listing, which an error leaves out.
@@ -283,25 +282,6 @@ func TestTheStoresUnitMayWriteTheManualsBackupDirectory(t *testing.T) {
 	target := find("docs/continuous-backup.md", `backup start (/\S+)`)
 	if writable := find("deploy/systemd/placewell-store.service", `\nReadWritePaths=-?(\S+)`); !strings.HasPrefix(target, writable) {
 		t.Errorf("the unit may write %s, and not %s", writable, target)
-	}
-}
-
-func TestACopyOfTheClusterThatKeepsItsStoresNumberHidesNoInstant(t *testing.T) {
-	t.Parallel()
-	h := inDirectory(t)
-	first := h.writer(pki.Cluster{ID: 101})
-	original, rehearsal := first.chain, h.writer(pki.Cluster{ID: 102}).chain
-	h.base(original, 1)
-	h.log(original, 1, 9, Serving)
-	h.base(rehearsal, 4)
-	h.log(rehearsal, 4, 6, Serving)
-	must.Pass(t, h.NoteGeneration(t.Context(), rehearsal, 7, 40))
-	if latest := h.catalog().Latest(); latest != 90 {
-		t.Errorf("the latest instant is %d", latest)
-	}
-	first.renewOften(h, true)
-	if h.catalog().At(50)[0].Name != original {
-		t.Error("an instant at which both shipped gives the copy's records")
 	}
 }
 

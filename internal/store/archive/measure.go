@@ -20,7 +20,7 @@ type Source struct {
 }
 
 // Reach returns the last instant that s can give.
-func (s Source) Reach() kv.Instant { return s.Log.last().Instant }
+func (s Source) Reach() kv.Instant { return min(s.Log.last().Instant, cmp.Or(s.until, math.MaxUint64)) }
 
 func (s Source) gives(at kv.Instant) bool { return s.Base.Instant <= at && at <= s.Reach() }
 
@@ -38,7 +38,7 @@ func (c *Chain) findSources() (all []Source) {
 	for _, b := range c.Bases {
 		for _, run := range c.Runs {
 			first := slices.IndexFunc(run, func(s Segment) bool { return s.Last >= b.Index })
-			if first >= 0 && run[0].After <= b.Index && run.last().Instant >= b.Instant {
+			if first >= 0 && run[0].After <= b.Index && (Source{c, b, run}).gives(b.Instant) {
 				all = append(all, Source{c, b, run[first:]})
 			}
 		}

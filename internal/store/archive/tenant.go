@@ -4,173 +4,120 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
-	"strings"
 	"sync/atomic"
 
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/transport/pki"
 )
 
-// A copy of the cluster, in a network with the same addresses, is restored just as a lost cluster is, and has the same label.
-// Only the original knows that it has not ended. So each cluster takes a turn in the target before it ships anything, and
-// one that outlives the start of a later turn marks that as a copy's. The copy then stops, and no catalog has its chains.
-// An operator's --take-over decides the other way. Managers that are restored over a living store share its turn.
-
 const (
-	turnsFolder = "clusters/"
-	turnForm    = turnsFolder + "%d-%d-%s"
-	// outlivedAfter is how often managers must repeat the plan, once a later turn has been seen. A leader that wakes from a pause may do so once.
+	writerForm = historiesFolder + "writer-%d-%d-%s"
+	// outlivedAfter is how often managers must repeat their history, once its successor has been seen. A leader that wakes from a pause may do so once.
 	outlivedAfter = 3
-	// acceptedAfter is how many renewals a later turn leaves the earlier ones to object, before it prunes what they wrote.
-	acceptedAfter = 10
 )
 
-// ErrSharedTarget stops the shipping of a store that has lost its target to another with its number.
-var ErrSharedTarget = errors.New("the target belongs to another cluster with this store's number")
+// ErrChainTaken means that a leader of the same term, or a later one, writes the chain. If the caller still leads, that one leads a copy of its shard.
+var ErrChainTaken = errors.New("another copy of the shard has written to its part of the backup")
 
-type role string
-
-const (
-	holder role = "holder"
-	heir   role = "heir"
-	copied role = "copy"
-)
-
-type turn struct {
-	number, cluster uint64
-	role            role
-}
-
-func (t turn) name() string { return fmt.Sprintf(turnForm, t.number, t.cluster, t.role) }
-
-type turns []turn
-
-func turnsIn(names []string) (all turns) {
-	for _, name := range names {
-		var t turn
-		if scans(name, turnForm, &t.number, &t.cluster, &t.role) {
-			all = append(all, t)
-		}
-	}
-	return all
-}
-
-// first returns the number of a cluster's earliest turn. The chains of an earlier release took none, and come before all.
-func (all turns) first(cluster uint64) (number uint64, listed bool) {
-	for _, t := range all {
-		if t.cluster == cluster && (!listed || t.number < number) {
-			number, listed = t.number, true
-		}
-	}
-	return number, listed
-}
-
-func (all turns) disowned(cluster uint64) bool {
-	number, _ := all.first(cluster)
-	return slices.Contains(all, turn{number, cluster, copied})
-}
-
-// of returns the turn in which a chain is written under some managers.
-func (all turns) of(chain string, managers pki.Cluster) turn {
-	number, listed := all.first(ClusterOf(chain))
-	if !listed && ClusterOf(chain) == managers.ID {
-		number = 1
-		for _, t := range all {
-			number = max(number, t.number+1)
-		}
-	}
-	if managers.Heir {
-		return turn{number, managers.ID, heir}
-	}
-	return turn{number, managers.ID, holder}
-}
-
-// after returns the turns of other stores that follow one of a cluster's, and have not been marked.
-func (all turns) after(number, cluster uint64) (later turns) {
-	for _, other := range all {
-		first, _ := all.first(other.cluster)
-		shared := slices.ContainsFunc(all, func(t turn) bool { return t.number == first && t.cluster == cluster })
-		if other.number == first && first > number && !shared && !all.disowned(other.cluster) {
-			later = append(later, other)
-		}
-	}
-	return later
-}
-
-func (all turns) hasHeir() bool {
-	return slices.ContainsFunc(all, func(t turn) bool { return t.role == heir })
-}
-
-func (all turns) marks() (names []string) {
-	for _, t := range all {
-		names = append(names, turn{t.number, t.cluster, copied}.name())
-	}
-	return names
-}
-
-// isCopy reports whether a chain is marked, given the names in turnsFolder.
-func isCopy(names []string, chain string) bool {
-	return turnsIn(names).disowned(ClusterOf(chain)) || slices.Contains(names, copyPrefix+chain)
-}
-
-// Copies names the objects that keep the chains of a copy of the cluster out of the catalog.
-func (a *Archive) Copies(ctx context.Context) ([]string, error) {
-	names, err := a.list(ctx, turnsFolder, "")
-	return slices.DeleteFunc(names, func(name string) bool { return !strings.Contains(name, string(copied)) }), err
-}
-
-// A Tenant is one shard leader's right to write to a target. The zero value is ready for use.
+// A Tenant is one shard leader's standing in a target. Only its reports may be called beside Renew.
 type Tenant struct {
-	// seen has, for each mark that may be due, the count of the plan's repeats when its cause was first listed.
-	seen      map[string]uint64
-	renewals  int
-	contested atomic.Bool
+	// Term is that of the lead, and Process a random number.
+	Term, Process uint64
+
+	notes []note
+	// seen has, for each objection that may be due, the count of the plan's repeats when its cause was first listed.
+	seen                       map[string]uint64
+	noted, mayPrune, contested atomic.Bool
 }
 
-// MayPrune reports whether all that the target holds is this store's to delete. It may be called beside Renew.
-func (t *Tenant) MayPrune() bool { return !t.contested.Load() }
+// MayPutBase reports whether the target knows whose chain this is. A base of any other would be in every history.
+func (t *Tenant) MayPutBase() bool { return t.noted.Load() }
 
-// Renew must succeed before each round of shipping, with the shard's present account. Repeats counts how often the managers have given the plan.
-// A chain that the target lacks must have been named under these managers.
-func (t *Tenant) Renew(ctx context.Context, a *Archive, in kv.Inspection, managers pki.Cluster, repeats func() uint64) error {
-	if managers.ID == 0 {
-		return nil // Managers of v0.7.0 have no identity.
+// MayPrune reports whether all that the target holds is this store's to delete.
+func (t *Tenant) MayPrune() bool { return t.mayPrune.Load() }
+
+// Contested reports whether the target has several histories, of which none has taken the others' place.
+func (t *Tenant) Contested() bool { return t.contested.Load() }
+
+// Enter makes the tenant a chain's writer, or fails with ErrChainTaken.
+func (t *Tenant) Enter(ctx context.Context, a *Archive, chain string) error {
+	if err := a.putPacked(ctx, fmt.Sprintf(writerForm, t.Term, t.Process, chain), nil); err != nil {
+		return err
 	}
-	names, err := a.list(ctx, turnsFolder, "")
+	objects, err := a.list(ctx, historiesFolder, "")
 	if err != nil {
 		return err
 	}
-	all := turnsIn(names)
-	own := all.of(in.Backup.Chain, managers)
-	later := all.after(own.number, own.cluster)
-	evicted := isCopy(names, in.Backup.Chain) || all.disowned(own.cluster) || later.hasHeir()
-	follows := slices.ContainsFunc(all, func(other turn) bool { return other.number < own.number })
-	t.renewals++
-	t.contested.Store(evicted || follows && t.renewals <= acceptedAfter)
-	if evicted {
-		return fmt.Errorf("%w, such as the one that a rehearsal was restored from; give `placewell backup start` an empty target", ErrSharedTarget)
+	earlier, err := t.earlierWriters(objects, chain)
+	for _, name := range earlier {
+		_ = a.remove(ctx, name) // It only lengthens the listings.
 	}
-	rivals, err := a.rivalsOf(ctx, names, in)
+	return err
+}
+
+func (t *Tenant) earlierWriters(objects []string, chain string) (earlier []string, _ error) {
+	for _, name := range objects {
+		var term, process uint64
+		var of string
+		switch {
+		case !scans(name, writerForm, &term, &process, &of) || of != chain:
+		case term < t.Term:
+			earlier = append(earlier, name)
+		case process != t.Process:
+			return nil, ErrChainTaken
+		}
+	}
+	return earlier, nil
+}
+
+// CloseChain has every writer leave a chain, since two may have put segments that disagree.
+func (a *Archive) CloseChain(ctx context.Context, chain string) error {
+	return a.putPacked(ctx, fmt.Sprintf(writerForm, uint64(math.MaxUint64), 0, chain), nil)
+}
+
+// Renew must succeed before each round of shipping. The history is the managers' latest, or nil
+// if they keep none, as those of v0.7.0. Repeats counts how often they have given any.
+func (t *Tenant) Renew(ctx context.Context, a *Archive, chain string, history *kv.BackupHistory, repeats uint64) error {
+	all, err := a.readHistories(ctx, t.notes)
 	if err != nil {
 		return err
 	}
-	if !slices.Contains(all, own) {
-		return a.putPacked(ctx, own.name(), nil)
+	t.notes = all.notes
+	if _, err := t.earlierWriters(all.objects, chain); err != nil {
+		return err
 	}
-	return t.mark(ctx, a, append(later.marks(), rivals...), repeats())
-}
-
-func (t *Tenant) mark(ctx context.Context, a *Archive, marks []string, repeats uint64) (err error) {
-	if t.seen == nil {
-		t.seen = map[string]uint64{}
+	heads := all.heads()
+	t.contested.Store(len(heads) > 1)
+	t.mayPrune.Store(len(all.notes) == 0 || len(heads) == 1 && heads[0].Writes(chain))
+	if history == nil || !history.Writes(chain) {
+		t.noted.Store(history == nil)
+		return nil
 	}
-	for _, mark := range marks {
-		if seen, known := t.seen[mark]; !known {
-			t.seen[mark] = repeats
-		} else if repeats >= seen+outlivedAfter {
-			err = errors.Join(err, a.putPacked(ctx, mark, nil))
+	own := noteOf(*history)
+	if _, listed := named(all.notes, own.name); !listed {
+		if err := a.Note(ctx, *history); err != nil {
+			return err
+		}
+	}
+	t.noted.Store(true)
+	for _, later := range all.notes {
+		if all.succeeds(later, own) && !slices.ContainsFunc(own.Chains, later.Writes) {
+			err = errors.Join(err, t.object(ctx, a, own.outlived(later), repeats))
 		}
 	}
 	return err
+}
+
+// object puts an objection once the managers have shown that they run. A shard that has none takes no writes.
+func (t *Tenant) object(ctx context.Context, a *Archive, name string, repeats uint64) error {
+	if t.seen == nil {
+		t.seen = map[string]uint64{}
+	}
+	if seen, known := t.seen[name]; !known {
+		t.seen[name] = repeats
+	} else if repeats >= seen+outlivedAfter {
+		return a.putPacked(ctx, name, nil)
+	}
+	return nil
 }

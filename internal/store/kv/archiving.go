@@ -44,6 +44,8 @@ type BackupPlan struct {
 	InForce Instant `cbor:",omitempty"`
 	// AtLeastAsBefore tells the managers that Retention is only a default, which must not shorten that of the last plan.
 	AtLeastAsBefore bool `cbor:",omitempty"`
+	// History comes from the managers, unless some run v0.7.0.
+	History *BackupHistory `cbor:",omitempty"`
 }
 
 // Stops reports whether p orders no backup.
@@ -98,6 +100,15 @@ type BackupProgress struct {
 	Ended bool `cbor:",omitempty"`
 	// Damage says what the target was found to have lost, until a new base makes up for it.
 	Damage string `cbor:",omitempty"`
+	// Fork is set if the chain began with one.
+	Fork Fork `cbor:",omitzero"`
+
+	// The rest is never committed.
+
+	// Joined means that the present leader has found the chain to be its own.
+	Joined bool `cbor:",omitempty"`
+	// Contested means that the target has several histories, of which none has taken the others' place.
+	Contested bool `cbor:",omitempty"`
 	// Problem says why the last upload failed.
 	Problem string `cbor:",omitempty"`
 }

@@ -17,6 +17,9 @@ type RestoreOrder struct {
 	Phase   RestorePhase
 	// Map, once the run has one, is that for whose shards it has prepared its copies. It is not logged.
 	Map *Map `cbor:",omitempty"`
+	// History is the one that the run restores. Rival means that its target also has the store's own, and that is no part of it.
+	History BackupHistory `cbor:",omitzero"`
+	Rival   bool          `cbor:",omitempty"`
 }
 
 // Fits reports whether the order's copies are for the store as it is, and no seat is changing hands.

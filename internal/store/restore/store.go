@@ -29,7 +29,8 @@ const (
 
 // A Store is an order to put the whole store back as it was at an instant.
 type Store struct {
-	From *archive.Archive
+	From    *archive.Archive
+	History archive.Choice
 	// At is 0 for the latest instant that the backup has.
 	At      kv.Instant
 	Scratch string
@@ -46,6 +47,7 @@ type Store struct {
 
 	attempt uint64
 	shards  *kv.Map // for which the copies have been prepared
+	chosen  archive.Chosen
 }
 
 // Managers log a restore, and decide whether it may go on.
@@ -60,10 +62,10 @@ type Managers interface {
 
 // Run restores the store into the shards of the client's map. After an error, it may be run again.
 func (r *Store) Run(ctx context.Context) (err error) {
-	catalog, err := r.From.Catalog(ctx, archive.EveryShard)
-	if err != nil {
+	if r.chosen, err = r.From.Choose(ctx, r.History); err != nil {
 		return err
 	}
+	catalog := r.chosen.Catalog
 	at := cmp.Or(r.At, catalog.Latest())
 	if _, err := r.check(ctx, catalog, at); err != nil {
 		return err
@@ -79,7 +81,7 @@ func (r *Store) Run(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, past.Close()) }()
 	// Fetching may have taken hours.
-	if catalog, err = r.From.Catalog(ctx, archive.EveryShard); err != nil {
+	if catalog, err = r.listAgain(ctx); err != nil {
 		return err
 	}
 	topology, err := r.check(ctx, catalog, at)
@@ -117,6 +119,9 @@ func (r *Store) Run(ctx context.Context) (err error) {
 			_ = r.From.Retire(ctx, c) // A target that is full must not stop a restore. A later one then needs AcceptLoss.
 		}
 	}
+	if !r.chosen.Noted && slices.ContainsFunc(catalog, func(c *archive.Chain) bool { return c.Store == topology.Map.Store() }) {
+		_ = r.From.Note(ctx, r.chosen.History) // If this is a rehearsal, the real store can still be named. A full target takes nothing from it either.
+	}
 	r.Say("replacing the shards")
 	if err := past.each(ctx, func(ctx context.Context, i int, c *shardCopy) error { return r.install(ctx, topology.Map, i, c) }); err != nil {
 		return err
@@ -127,8 +132,18 @@ func (r *Store) Run(ctx context.Context) (err error) {
 	return r.Client.FinishRestore(ctx, topology.Map, mark)
 }
 
+// listAgain returns the chosen history's chains as they are now.
+func (r *Store) listAgain(ctx context.Context) (archive.Catalog, error) {
+	now, err := r.From.Choose(ctx, r.History)
+	if err == nil && r.chosen.Noted && !now.History.Knows(r.chosen.History) {
+		return nil, errors.New("another history has begun in the backup meanwhile; run the restore again")
+	}
+	r.chosen = now
+	return now.Catalog, err
+}
+
 func (r *Store) enter(ctx context.Context, phase kv.RestorePhase) error {
-	return r.Managers.OrderRestore(ctx, kv.RestoreOrder{Attempt: r.attempt, Phase: phase, Map: r.shards})
+	return r.Managers.OrderRestore(ctx, kv.RestoreOrder{Attempt: r.attempt, Phase: phase, Map: r.shards, History: r.chosen.History, Rival: r.chosen.Rival})
 }
 
 func (r *Store) group(servers []string) replica.Operator {

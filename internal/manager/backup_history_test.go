@@ -1,0 +1,24 @@
+package manager_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/placewell/placewell/internal/store/archive"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+func TestAContestedBackupIsAProblemAndGoesOnUnpruned(t *testing.T) {
+	simulateBackup(t, func(b *backedUp) {
+		first := b.startBackup(time.Minute)
+		own := must(b.BackupHistory(b.Context()))(b.T)
+		rehearsal := kv.BackupHistory{Chains: []string{"another"}, Former: []kv.FormerChain{{Name: own.Chains[0]}}}
+		b.ok(b.archive.Note(b.Context(), rehearsal))
+		b.eventually("status shows the contest", func() bool { return strings.Contains(b.status().Store.Backup.Problem, "another history") })
+		time.Sleep(2 * time.Minute)
+		chosen := must(b.archive.Choose(b.Context(), archive.Choice{Own: b.BackupHistory, Cluster: own.Cluster}))(b.T)
+		b.equal(chosen.Restores(first), true)
+		b.equal(time.Since(chosen.Latest().Time()) < 5*time.Second, true)
+	})
+}

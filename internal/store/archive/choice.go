@@ -1,0 +1,119 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// ErrWhichHistory refuses to guess whose records an operator wants.
+var ErrWhichHistory = errors.New("give --history one of these names")
+
+// A Choice is what a reader knows of the history that it wants. With the zero value, the target must not be contested.
+type Choice struct {
+	// Name is the operator's word, and decides.
+	Name string
+	// Own, for a restore, gives the history of the managers that run it. Cluster is their identity.
+	Own     func(context.Context) (kv.BackupHistory, error)
+	Cluster uint64
+}
+
+// A Chosen is one history of a target.
+type Chosen struct {
+	Catalog
+	History kv.BackupHistory
+	// Noted is false if the target has no notes, so that History only lists the chains of its latest instant.
+	Noted bool
+	// Rival means that the target also has the managers' own history, and that is no part of this one.
+	Rival bool
+	// Choices describes, a line each, the histories that a restore might mean.
+	Choices []string
+}
+
+// Choose lists the chains of the history that a reader wants. It fails with ErrWhichHistory if that may be any of several.
+func (a *Archive) Choose(ctx context.Context, choice Choice) (Chosen, error) {
+	return a.choose(ctx, EveryShard, choice)
+}
+
+func (a *Archive) choose(ctx context.Context, shards string, choice Choice) (none Chosen, _ error) {
+	whole, err := a.listChains(ctx, shards)
+	if err != nil {
+		return none, err
+	}
+	all, err := a.readHistories(ctx, nil) // A chain's note was put before any base that has been listed.
+	if err != nil {
+		return none, err
+	}
+	chosen, fitting := Chosen{Noted: len(all.notes) > 0}, all.heads()
+	var own kv.BackupHistory
+	if choice.Own != nil {
+		own, err = choice.Own(ctx) // It is asked last, so that it is no older than the listing.
+		if err != nil {
+			return none, err
+		}
+		fitting = all.openTo(noteOf(own), choice.Cluster)
+	}
+	offered := slices.Concat(all.openTo(note{}, 0), all.heads(), fitting)
+	for _, n := range distinct(offered) {
+		chosen.Choices = append(chosen.Choices, n.describe(all.narrow(whole, n)))
+	}
+	n, found := named(offered, choice.Name)
+	var doubt error
+	switch {
+	case found:
+	case choice.Name != "":
+		doubt = fmt.Errorf("the backup has no history %q, or that has gone on under another name", choice.Name)
+	case len(fitting) > 1:
+		doubt = errors.New("the backup has several histories, and one may be that of a rehearsal or of another copy of the cluster")
+	case all.damage != nil && chosen.Noted:
+		doubt = all.damage
+	case len(fitting) == 1:
+		n = fitting[0]
+	}
+	if doubt != nil {
+		return none, fmt.Errorf("%w; %w:\n%s", doubt, ErrWhichHistory, strings.Join(chosen.Choices, "\n"))
+	}
+	chosen.Catalog, chosen.History = all.narrow(whole, n), n.BackupHistory
+	inPast := func(chain string) bool { return anyHas(all.past(n), chain) }
+	chosen.Rival = slices.ContainsFunc(own.Chains, func(chain string) bool { return anyHas(all.notes, chain) && !inPast(chain) })
+	if !chosen.Noted {
+		for _, s := range chosen.At(chosen.Latest()) {
+			chosen.History.Chains = append(chosen.History.Chains, s.Name)
+		}
+		slices.Sort(chosen.History.Chains)
+	}
+	return chosen, nil
+}
+
+// openTo returns the histories that some managers may mean, given the last that they have logged.
+//
+// Those that logged it themselves mean that one, unless the target shows that their log may be old. Restored managers
+// cannot tell a later line that took their cluster's place from one that only rehearsed that.
+func (all histories) openTo(own note, cluster uint64) []note {
+	open := all.last(func(later, earlier note) bool { return later.Line == earlier.Line || own.knows(later) })
+	if _, noted := named(all.notes, own.name); !noted || own.Cluster != cluster {
+		return open
+	}
+	if slices.ContainsFunc(all.notes, func(later note) bool { return later.Cluster == cluster && all.succeeds(later, own) }) {
+		return distinct(append([]note{own}, open...))
+	}
+	return []note{own}
+}
+
+func (n note) describe(catalog Catalog) string {
+	var began kv.Instant
+	for _, c := range catalog {
+		if n.Writes(c.Name) && len(c.Bases) > 0 {
+			began = min(cmp.Or(began, c.Bases[0].Instant), c.Bases[0].Instant)
+		}
+	}
+	if began == 0 || catalog.Latest() == 0 {
+		return fmt.Sprintf("history %s: the target has no whole copy of its last shards", n.name)
+	}
+	return fmt.Sprintf("history %s: its last shards were backed up from %v to %v", n.name, began, catalog.Latest())
+}

@@ -1,0 +1,271 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// A site is one cluster: its managers' history, and the leaders of its shards.
+type site struct {
+	history
+	id, repeats uint64
+	logged      kv.BackupHistory
+	shards      []kv.BackupProgress
+	leaders     []Tenant
+}
+
+var numbers atomic.Uint64
+
+// found returns a cluster that has shipped the entries from 1 to 3.
+func found(t *testing.T, shards int) *site {
+	s := &site{history: inDirectory(t), id: 101, shards: make([]kv.BackupProgress, shards), leaders: make([]Tenant, shards)}
+	return s.replaceShards().ship(1, 3)
+}
+
+// clone returns a cluster with copies of all the disks.
+func (s *site) clone() *site {
+	return &site{s.history, s.id, 0, s.logged, slices.Clone(s.shards), make([]Tenant, len(s.shards))}
+}
+
+// restoredAs returns managers that are restored from a backup of those of s.
+func (s *site) restoredAs(id uint64) *site {
+	s = s.clone()
+	s.id = id
+	return s
+}
+
+func (s *site) replaceShards() *site {
+	for i := range s.shards {
+		s.shards[i] = kv.BackupProgress{Chain: chainOf(i, numbers.Add(1)), Joined: true}
+	}
+	return s
+}
+
+// fork has a shard find that its chain went on without it after an instant.
+func (s *site) fork(shard int, at kv.Instant) *site {
+	p := &s.shards[shard]
+	p.Chain, p.Fork = chainOf(shard, numbers.Add(1)), kv.Fork{Chain: p.Chain, Instant: at, Generation: 1}
+	return s
+}
+
+func (s *site) choose(name string) (Chosen, error) {
+	own := func(context.Context) (kv.BackupHistory, error) { return s.logged, nil }
+	return s.Choose(s.t.Context(), Choice{Name: name, Own: own, Cluster: s.id})
+}
+
+func (s *site) restore(name string) *site {
+	s.t.Helper()
+	chosen := must.Have(s.choose(name))(s.t)
+	s.logged = s.logged.Restored(kv.RestoreOrder{History: chosen.History, Rival: chosen.Rival})
+	return s.replaceShards()
+}
+
+func (s *site) renew(managersRun bool) {
+	topology := kv.Topology{Map: new(kv.Map)}
+	for _, p := range s.shards {
+		topology.Map.Shards = append(topology.Map.Shards, []string{"server"})
+		topology.Shards = append(topology.Shards, kv.Inspection{Settings: kv.Settings{Map: topology.Map}, Backup: p})
+	}
+	for range outlivedAfter + 3 {
+		if managersRun {
+			s.logged = s.logged.Follow(&topology, 0, s.id, numbers.Add(1))
+			s.repeats++
+		}
+		for i, p := range s.shards {
+			must.Pass(s.t, s.leaders[i].Renew(s.t.Context(), s.Archive, p.Chain, &s.logged, s.repeats))
+		}
+	}
+}
+
+// ship adds a base and the entries after it to each chain.
+func (s *site) ship(base, last uint64) *site {
+	s.renew(true)
+	for _, p := range s.shards {
+		s.base(p.Chain, base)
+		s.log(p.Chain, base, last, Serving)
+	}
+	return s
+}
+
+func (s *site) name() string { return NameOf(s.logged) }
+
+// wantFrom requires a restore by s to take every shard from the chains of want, at the latest instant.
+func (s *site) wantFrom(name string, want *site, latest kv.Instant) {
+	s.t.Helper()
+	chosen := must.Have(s.choose(name))(s.t)
+	for i, p := range want.shards {
+		if got := chosen.At(latest)[i]; chosen.Latest() != latest || got.Name != p.Chain {
+			s.t.Errorf("the restore has %v, and not %s up to %d", chosen.Windows(), p.Chain, latest)
+		}
+	}
+}
+
+func (s *site) wantRefused() {
+	s.t.Helper()
+	if _, err := s.choose(""); !errors.Is(err, ErrWhichHistory) {
+		s.t.Errorf("a restore that names no history gave %v", err)
+	}
+}
+
+func wantContested(want bool, sites ...*site) {
+	for _, s := range sites {
+		s.t.Helper()
+		s.renew(true)
+		_, err := s.Catalog(s.t.Context(), EveryShard)
+		if leader := &s.leaders[0]; leader.Contested() != want || leader.MayPrune() == want || errors.Is(err, ErrWhichHistory) != want {
+			s.t.Errorf("contested: %v; may prune: %v; listing gave %v", leader.Contested(), leader.MayPrune(), err)
+		}
+	}
+}
+
+func TestAClusterThatOutlivesItsRehearsalRestoresItsOwnHistory(t *testing.T) {
+	t.Parallel()
+	original := found(t, 1)
+	rehearsal := original.restoredAs(102).restore("").ship(4, 6)
+	original.log(original.shards[0].Chain, 3, 9, Serving)
+	wantContested(true, original, rehearsal)
+	original.wantFrom("", original, 90)
+	rehearsal.wantFrom("", rehearsal, 60)
+	original.restoredAs(103).wantRefused()
+	if must.Have(original.choose(""))(t).At(50)[0].Name != original.shards[0].Chain {
+		t.Error("an instant at which both shipped gives the copy's records")
+	}
+}
+
+func TestARehearsalIsNotRestoredUnaskedEvenIfTheWholeClusterIsLost(t *testing.T) {
+	t.Parallel()
+	original := found(t, 1)
+	rehearsal := original.restoredAs(102).restore("").ship(4, 6)
+	restored := original.restoredAs(103)
+	restored.wantRefused()
+	restored.wantFrom(rehearsal.name(), rehearsal, 60)
+	restored.wantFrom(original.name(), original, 30)
+	restored.restore(original.name()).ship(7, 8).wantFrom("", restored, 80)
+	if must.Have(restored.choose(""))(t).Restores(50) {
+		t.Error("the restored store's past has the rehearsal's records")
+	}
+}
+
+func TestManagersThatHaveLostTheirStoreRestoreNoRehearsal(t *testing.T) {
+	t.Parallel()
+	original := found(t, 1)
+	original.restoredAs(102).restore("").ship(4, 6)
+	original.wantFrom("", original, 30)
+	original.clone().restore("").ship(7, 8)
+	original.wantRefused()
+	original.wantFrom(original.name(), original, 30)
+}
+
+func TestASnapshotFromBeforeARestoreHidesNothing(t *testing.T) {
+	t.Parallel()
+	original := found(t, 1)
+	clone := original.clone()
+	original.restore("").ship(4, 7)
+	clone.fork(0, 20).ship(5, 9)
+	wantContested(true, original, clone)
+	original.wantFrom("", original, 70)
+}
+
+func TestASnapshotThatShipsFirstIsNoPartOfTheOriginalsHistory(t *testing.T) {
+	t.Parallel()
+	original := found(t, 1)
+	clone := original.clone().ship(3, 5)
+	original.fork(0, 30).ship(6, 8)
+	clone.ship(7, 9)
+	wantContested(true, original, clone)
+	original.wantFrom("", original, 80)
+	if chosen := must.Have(original.choose(""))(t); chosen.Restores(50) || !chosen.Restores(30) {
+		t.Errorf("the original's history has %v", chosen.Windows())
+	}
+}
+
+func TestNoHistoryMixesTheShardsOfTwoClones(t *testing.T) {
+	t.Parallel()
+	original := found(t, 2)
+	clone := original.clone().fork(0, 30).ship(5, 9)
+	original.fork(1, 30).ship(4, 8)
+	wantContested(true, original, clone)
+	original.wantFrom("", original, 80)
+	original.wantFrom(clone.name(), clone, 90)
+}
+
+func TestRestoresOfALostClusterContestNothing(t *testing.T) {
+	t.Parallel()
+	lost := found(t, 2)
+	restored := lost.restoredAs(102)
+	lost.restore("").ship(4, 5)
+	restored.wantFrom("", lost, 50)
+	restored.restore("").ship(6, 7)
+	lost.renew(false) // Its shards run on.
+	lost.log(lost.shards[0].Chain, 5, 12, Serving)
+	lost.log(lost.shards[1].Chain, 5, 12, Serving)
+	again := restored.restoredAs(103)
+	restored.restore("").ship(8, 9)
+	wantContested(false, restored)
+	again.wantFrom("", restored, 90)
+}
+
+func TestOldManagersOverALivingStoreContestNothing(t *testing.T) {
+	t.Parallel()
+	original := found(t, 2)
+	restored := original.restoredAs(102)
+	restored.shards = original.restore("").ship(4, 5).restore("").ship(6, 7).shards
+	restored.shards[1].Joined = false
+	wantContested(false, restored)
+	restored.shards[1].Joined = true
+	wantContested(false, restored)
+	wantContested(false, restored.replaceShards().ship(8, 9))
+}
+
+func TestAStoreThatIsRestoredFromAnotherTargetDoesNotContestItsOwn(t *testing.T) {
+	t.Parallel()
+	production, staging := found(t, 1), found(t, 1)
+	own := staging.history
+	staging.history = production.history
+	staging.restore("").history = own
+	wantContested(false, staging.ship(4, 5))
+}
+
+func TestAWrongChoiceOfHistoryCanBeUndone(t *testing.T) {
+	t.Parallel()
+	original := found(t, 1)
+	before, rehearsal := original.clone(), original.restoredAs(102).restore("").ship(4, 6)
+	original.restore(rehearsal.name()).ship(7, 8).wantFrom(before.name(), before, 30)
+}
+
+func TestNoBaseIsPutBeforeItsChainIsNoted(t *testing.T) {
+	t.Parallel()
+	s := found(t, 1).replaceShards()
+	for _, managersRun := range []bool{false, true} {
+		if s.renew(managersRun); s.leaders[0].MayPutBase() != managersRun {
+			t.Errorf("the managers know the chain: %v; it may have a base: %v", managersRun, !managersRun)
+		}
+	}
+}
+
+func TestADamagedNoteIsReportedAndLosesNothing(t *testing.T) {
+	t.Parallel()
+	s := found(t, 1)
+	first := s.name()
+	s.restore("").ship(4, 6)
+	must.Pass(t, os.WriteFile(filepath.Join(s.location, notePrefix+s.name()), nil, 0o600))
+	s.wantRefused()
+	s.wantFrom(first, s, 60)
+}
+
+func TestACopyThatWasMarkedBeforeHistoriesWereNotedStaysOut(t *testing.T) {
+	t.Parallel()
+	s, copied := found(t, 1), ChainName(kv.Settings{Map: new(kv.Map)}, 1, 102)
+	s.base(copied, 4)
+	s.log(copied, 4, 6, Serving)
+	must.Pass(t, s.putPacked(t.Context(), marksFolder+"2-102-copy", nil))
+	s.wantFrom("", s, 30)
+}

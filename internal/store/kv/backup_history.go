@@ -1,0 +1,102 @@
+package kv
+
+import "slices"
+
+// mostFormer bounds a history's former chains. The target's earlier notes have the rest.
+const mostFormer = 4 * MaxShards
+
+// A BackupHistory lists the chains of a continuous backup that one cluster's managers have seen their store write.
+// A copy of the cluster may have the original's every name and number, so nothing else tells their chains apart.
+type BackupHistory struct {
+	// Chains are those that the shards add to, and Former those that they have left, the latest first.
+	Chains []string
+	Former []FormerChain `cbor:",omitempty"`
+	// Serial counts the changes, and Cluster names the managers that made the last.
+	Serial, Cluster uint64
+	// Line changes wherever a copy may have branched off: when other managers go on with other chains, or a shard goes on from older disks.
+	Line uint64
+}
+
+// A FormerChain is one that a shard has left.
+type FormerChain struct {
+	Name string
+	// Forked, unless it is 0, is the instant after which the chain has commits that the shard lacks, and that no operator gave up.
+	Forked Instant `cbor:",omitempty"`
+}
+
+// A Fork says that a shard left a chain because that had commits which it lacks. The rest is as in its last BackupProgress there.
+type Fork struct {
+	Chain      string
+	Instant    Instant
+	Generation uint64
+}
+
+// Left returns a former chain, or the zero value.
+func (h BackupHistory) Left(chain string) FormerChain {
+	if i := slices.IndexFunc(h.Former, func(f FormerChain) bool { return f.Name == chain }); i >= 0 {
+		return h.Former[i]
+	}
+	return FormerChain{}
+}
+
+// Writes reports whether a chain is among the present ones.
+func (h BackupHistory) Writes(chain string) bool { return slices.Contains(h.Chains, chain) }
+
+// Has reports whether a chain is among the present or the former ones.
+func (h BackupHistory) Has(chain string) bool { return h.Writes(chain) || h.Left(chain).Name != "" }
+
+// Knows reports whether h has every chain that another history was writing.
+func (h BackupHistory) Knows(other BackupHistory) bool {
+	return !slices.ContainsFunc(other.Chains, func(chain string) bool { return !h.Has(chain) })
+}
+
+// Restored returns the history of a store once an order has been carried out.
+func (h BackupHistory) Restored(order RestoreOrder) BackupHistory {
+	from := order.History
+	if order.Rival {
+		return from
+	}
+	if !h.Knows(from) {
+		h.Line = from.Line // So the line that it leaves can still be chosen.
+	}
+	h.Serial = max(h.Serial, from.Serial)
+	h.Former = append(slices.DeleteFunc(from.all(), func(f FormerChain) bool { return h.Has(f.Name) }), h.Former...)
+	return h
+}
+
+// all returns every chain as a former one.
+func (h BackupHistory) all() (chains []FormerChain) {
+	for _, chain := range h.Chains {
+		chains = append(chains, FormerChain{Name: chain})
+	}
+	return append(chains, h.Former...)
+}
+
+// Follow returns the history that some managers have after a look at the shards that obey a plan. Line is a number that is not in use.
+func (h BackupHistory) Follow(topology *Topology, plan Instant, cluster, line uint64) BackupHistory {
+	next := BackupHistory{Serial: h.Serial + 1, Cluster: cluster, Line: h.Line}
+	forks, shards := map[string]Instant{}, topology.Map.Present()
+	changed := h.Cluster != cluster || len(h.Chains) > len(shards)
+	for _, i := range shards {
+		in, p := topology.Shards[i], topology.Shards[i].Backup
+		if !p.Joined || p.Plan != plan {
+			continue
+		}
+		next.Chains, changed = append(next.Chains, p.Chain), changed || !h.Writes(p.Chain)
+		if !h.Has(p.Chain) && (h.Cluster != cluster || p.Fork.Chain != "") {
+			next.Line = line
+		}
+		if !h.Has(p.Chain) && in.Serves() && p.Fork.Generation == in.Settings.Generation+1 {
+			forks[p.Fork.Chain] = p.Fork.Instant
+		}
+	}
+	if !changed || len(next.Chains) == 0 {
+		return h
+	}
+	for _, f := range h.all() {
+		if !next.Writes(f.Name) && len(next.Former) < mostFormer {
+			next.Former = append(next.Former, FormerChain{f.Name, max(f.Forked, forks[f.Name])})
+		}
+	}
+	return next
+}
