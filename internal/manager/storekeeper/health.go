@@ -16,7 +16,11 @@ func (k *Keeper) Health() admin.StoreHealth { return k.health(k.latest()) }
 // Check serves admin.OpCheckStore.
 func (k *Keeper) Check(ctx context.Context, _ struct{}) (admin.StoreHealth, error) {
 	topology, err := k.Discover(ctx)
-	return k.health(topology), err
+	h := k.health(topology)
+	if err == nil {
+		h.History, err = backupHistoryKey.Get(k.leader.Log())
+	}
+	return h, err
 }
 
 // Replicas asks every store server for its state.
