@@ -67,7 +67,7 @@ func (d *dispatcher) pass() time.Duration {
 
 	common := control.Orders{Stores: d.stores.Map(), Managers: d.members(), ReportEvery: reportEvery(len(snapshot.Nodes))}
 	common.Revoked = d.Credential.Revocations()
-	common.LostWrites = lost
+	common.LostWrites, common.UpgradedShards = lost, d.stores.UpgradedShards()
 	common.SpareManagers = d.healer.round.Load().view.Spares(true)
 	common.ZoneContacts = zoneContacts(snapshot.Nodes)
 	versions := d.prepare(state, placers, snapshot, common.Managers)

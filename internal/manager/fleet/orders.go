@@ -92,7 +92,7 @@ func same(a, b control.Orders, versions func(a, b control.VersionOrders) bool) b
 	return a.Stores == b.Stores && a.Revoked == b.Revoked && a.Closed == b.Closed && slices.Equal(a.LostWrites, b.LostWrites) &&
 		a.ReportEvery == b.ReportEvery && a.Stranded == b.Stranded && a.Recall == b.Recall &&
 		slices.Equal(a.Managers, b.Managers) && slices.Equal(a.SpareManagers, b.SpareManagers) &&
-		maps.Equal(a.ZoneContacts, b.ZoneContacts) && slices.EqualFunc(a.Versions, b.Versions, versions)
+		slices.Equal(a.UpgradedShards, b.UpgradedShards) && maps.Equal(a.ZoneContacts, b.ZoneContacts) && slices.EqualFunc(a.Versions, b.Versions, versions)
 }
 
 func sameVersion(a, b control.VersionOrders) bool {

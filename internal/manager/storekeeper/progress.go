@@ -23,6 +23,8 @@ type shardProgress struct {
 	Seen kv.Mark
 	// Lost means that it has lost writes, and has not served since.
 	Lost bool `cbor:",omitempty"`
+	// Upgraded means that its rows have had kv.RowFormat.
+	Upgraded bool `cbor:",omitempty"`
 }
 
 // progress is what the managers know of each shard. The zero value knows nothing.
@@ -64,6 +66,7 @@ func (p *progress) noteLosses(topology *kv.Topology) {
 	for _, i := range topology.Map.Present() {
 		known, in := p.shards[topology.Map.ID(i)], topology.Shards[i]
 		known.Lost = known.Lost || in.Stopped || slices.Contains(damaged, i)
+		known.Upgraded = known.Upgraded || in.Settings.Format >= kv.RowFormat
 		present[topology.Map.ID(i)] = known
 	}
 	p.shards = present
@@ -78,7 +81,7 @@ func (p *progress) confirm(shard kv.ShardID, mark kv.Mark) {
 		mark = known.Seen
 	}
 	if present {
-		p.shards[shard] = shardProgress{Seen: mark}
+		p.shards[shard] = shardProgress{Seen: mark, Upgraded: known.Upgraded}
 	}
 }
 
@@ -114,14 +117,23 @@ func (p *progress) advance(commit kv.Mark) (unconfirmed bool) {
 }
 
 // LostWrites lists, in order, the shards that are known to lack writes whose answers no generation has voided.
-func (k *Keeper) LostWrites() (lost []kv.ShardID) {
-	for id, shard := range k.progress.all() {
-		if shard.Lost {
-			lost = append(lost, id)
+func (k *Keeper) LostWrites() []kv.ShardID {
+	return k.progress.list(func(shard shardProgress) bool { return shard.Lost })
+}
+
+// UpgradedShards lists, in order, the shards that no server of release.Previous may serve again.
+func (k *Keeper) UpgradedShards() []kv.ShardID {
+	return k.progress.list(func(shard shardProgress) bool { return shard.Upgraded })
+}
+
+func (p *progress) list(matches func(shardProgress) bool) (found []kv.ShardID) {
+	for id, shard := range p.all() {
+		if matches(shard) {
+			found = append(found, id)
 		}
 	}
-	slices.Sort(lost)
-	return lost
+	slices.Sort(found)
+	return found
 }
 
 // changeProgress has the nodes told if the change affects LostWrites.

@@ -130,7 +130,7 @@ func (s *search) await(rank int, address string, via uint16) {
 			p.description, err = callOn(s.ctx, p, OpTestify, told)
 		}
 		if err == nil {
-			err = cmp.Or(s.verify(p), told.checkHeard(p.description))
+			err = cmp.Or(s.verify(p), s.checkHeard(told, p.description))
 		}
 		if err == nil {
 			if p.description.Descends {

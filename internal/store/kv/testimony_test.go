@@ -16,16 +16,22 @@ import (
 
 func TestAWitnessUsesNoServerThatHasGoneBackToThePreviousRelease(t *testing.T) {
 	t.Parallel()
-	must.Pass(t, readAfterADowngrade(t, false))
+	must.Pass(t, readAfterADowngrade(t, nil))
 }
 
 func TestANewClientUsesNoServerThatHasGoneBackToThePreviousRelease(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "snapshot-with-old-binary-serves", readAfterADowngrade(t, true))
+	must.Pass(t, readAfterADowngrade(t, (*Client).ExpectUpgraded))
 }
 
-// readAfterADowngrade gives an error if a client is served by rows of the previous release.
-func readAfterADowngrade(t *testing.T, restarted bool) error {
+// A program that was built with the previous release drops that part of its orders.
+func TestAnOlderProgramUsesNoServerThatHasGoneBackToThePreviousRelease(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "snapshot-with-old-binary-serves", readAfterADowngrade(t, func(*Client, []ShardID) {}))
+}
+
+// readAfterADowngrade gives an error if a client is served by rows of the previous release. If obey is set, the client is a new one.
+func readAfterADowngrade(t *testing.T, obey func(c *Client, upgraded []ShardID)) error {
 	credential := must.Have(must.Have(pki.NewAuthority())(t).Issue(pki.Store, "test"))(t)
 	ctx, giveUp := context.WithCancel(t.Context())
 	defer giveUp()
@@ -47,9 +53,10 @@ func readAfterADowngrade(t *testing.T, restarted bool) error {
 	confirmed := Answer{Record: Record{Revision: 1}, Mark: Mark{Clock: 1, Time: 1}}
 	client.SetMap(&Map{Epoch: 1, Shards: [][]string{start(Description{Stopwatch: Stopwatch()}, confirmed)}})
 	must.Have(client.Get(ctx, key))(t)
-	if restarted {
+	if upgraded := []ShardID{client.Map().ID(0)}; obey != nil {
 		client = NewClient(client.dialer, 2)
 		defer client.Close()
+		obey(client, upgraded)
 	}
 	client.SetMap(&Map{Epoch: 2, Shards: [][]string{start(Description{}, Answer{})}})
 	if got, err := client.Get(ctx, key); !errors.Is(err, outcome.ErrRefused) {
