@@ -178,3 +178,18 @@ func TestARestartThatAnEarlierReleaseTookForALossStopsNoShard(t *testing.T) {
 	}
 	knownbug.Expect(t, "postgres-restart-in-mid-upgrade-stops-shard", wrong)
 }
+
+// The managers resume a recovered shard by themselves only if it is not Rewound.
+func TestARecoveryExplainsItsShardsEarlierStop(t *testing.T) {
+	d := newDatabase(t)
+	d.commit(0)
+	d.run((*Batch).stop)
+	for _, recovered := range []bool{false, true} {
+		d.run(func(b *Batch) {
+			if in := b.Inspect(); !in.Stopped || in.Rewound == recovered {
+				t.Errorf("recovered: %v, stopped: %v, rewound: %v", recovered, in.Stopped, in.Rewound)
+			}
+		})
+		d.reading.Lineage++
+	}
+}
