@@ -71,10 +71,9 @@ func (d *Driver) fenceDeparted(now clock.Time, facts Facts, action Action) Actio
 		if v.Fenced || now.Sub(d.departedSince[v.Version]) < allowed && len(d.Leases.ClosingAlone(now, v.Version)) > 0 {
 			continue
 		}
-		if d.Leases.End(v.Version); action.Fence != 0 {
-			continue // The shards are asked about one at a time.
-		}
-		if action.Fence = v.Version; facts.Fenced == v.Version && action.Commit == nil && !d.scheduled {
+		d.Leases.End(v.Version)
+		action.Fence = append(action.Fence, v.Version)
+		if slices.Contains(facts.Fenced, v.Version) && action.Commit == nil && !d.scheduled {
 			action.Commit = s.edit(0, func(s *State, _ *Rollout) {
 				s.Departed = slices.Clone(s.Departed)
 				s.Departed[i].Fenced = true

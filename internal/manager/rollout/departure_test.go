@@ -55,7 +55,7 @@ func (n *incident) pass(d time.Duration) {
 		n.Leases.Heard(status)
 		n.facts.Version = ordered[len(ordered)-1]
 		action := n.Step(n.now, time.Unix(1, 0), n.facts)
-		n.facts.StoreFloor, n.facts.Fenced = max(n.facts.StoreFloor, action.RaiseFloor), max(n.facts.Fenced, action.Fence)
+		n.facts.StoreFloor, n.facts.Fenced = max(n.facts.StoreFloor, action.RaiseFloor), append(n.facts.Fenced, action.Fence...)
 		if action.Commit != nil {
 			n.Committed(n.now, action.Commit)
 		}
@@ -82,7 +82,7 @@ func (n *incident) deployAndRollBack(bad bool) {
 // mayWrite checks that a version has its lease and its writes, or neither.
 func (n *incident) mayWrite(version control.Version, want bool) {
 	n.Helper()
-	leased, fenced := n.now < n.holder.Rights().LeasedUntil(version), n.facts.Fenced == version || version < n.facts.StoreFloor
+	leased, fenced := n.now < n.holder.Rights().LeasedUntil(version), slices.Contains(n.facts.Fenced, version) || version < n.facts.StoreFloor
 	if leased != want || fenced == want {
 		n.Fatalf("version %d is leased: %v, and fenced: %v, while %v run", version, leased, fenced, n.ordered())
 	}
@@ -179,7 +179,9 @@ func TestNoVersionDepartsWhileAManagerWouldForgetIt(t *testing.T) {
 func TestASilentShardKeepsNoDepartedVersionLeased(t *testing.T) {
 	n := newIncident(t)
 	n.Committed(n.now, n.state.edit(0, func(s *State, _ *Rollout) { s.Departed = []Departure{{Version: 2}, {Version: 3}} }))
-	n.fenceDeparted(n.now, Facts{}, Action{})
+	if asked := n.fenceDeparted(n.now, Facts{}, Action{}).Fence; !slices.Equal(asked, []control.Version{2, 3}) {
+		t.Errorf("the other shards are told to refuse %v", asked)
+	}
 	if grant, _ := n.Leases.Grant(n.now, n.now, lease.Request{Holder: 1}); len(grant.Ended) != 2 {
 		t.Errorf("the leases of %v have ended", grant.Ended)
 	}

@@ -36,8 +36,8 @@ type Facts struct {
 	Blue    BlueFacts
 	// StoreFloor is a version below which every shard refuses writes.
 	StoreFloor control.Version
-	// Fenced, if set, is one more version whose writes they refuse.
-	Fenced control.Version
+	// Fenced lists more versions whose writes they refuse.
+	Fenced []control.Version
 	// Upgrading is set while some manager may be of an earlier release, and would drop State.Departed if it led.
 	Upgrading bool
 }
@@ -47,7 +47,8 @@ type Action struct {
 	// Commit, if set, is to be logged.
 	Commit *State
 	// RaiseFloor and Fence, if set, are to be sent to every shard and then shown in Facts.
-	RaiseFloor, Fence control.Version
+	RaiseFloor control.Version
+	Fence      []control.Version
 	// Wake, if set, is an instant at which Step should run punctually.
 	Wake clock.Time
 	// Waiting says what the active rollout waits for, and Blockers on which nodes.

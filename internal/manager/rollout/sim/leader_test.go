@@ -35,8 +35,8 @@ type managers struct {
 // leader is one term's leader. It goes on after it is deposed, for as long as its host lives.
 type leader struct {
 	*host
-	// fenced is the version that its last step had the store refuse.
-	fenced  control.Version
+	// fenced has the versions that its last step had the store refuse.
+	fenced  []control.Version
 	term    int
 	driver  *rollout.Driver
 	logging bool
