@@ -10,7 +10,6 @@ import (
 	"github.com/placewell/placewell/internal/manager/rollout"
 	"github.com/placewell/placewell/internal/manager/storekeeper"
 	"github.com/placewell/placewell/internal/replica"
-	"github.com/placewell/placewell/internal/replica/consensus"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
@@ -57,7 +56,11 @@ func (r *leaderState) finishRestore(state *rollout.State, shards *kv.Map, restor
 	}
 	// A group that is founded from a backup begins its epochs anew.
 	if epoch := replica.RecoveryEpoch(r.term); epoch != r.descent.Recovery.Epoch {
-		writes = append(writes, recoveryKey.Set(pki.Recovery{Epoch: epoch, Version: highest, Commanded: consensus.IsRecoveryTerm(r.term)}))
+		commanded, err := r.group.Commanded()
+		if err != nil {
+			return err
+		}
+		writes = append(writes, recoveryKey.Set(pki.Recovery{Epoch: epoch, Version: highest, Commanded: commanded}))
 	}
 	if restore.ForgetStores {
 		disowning, err := storekeeper.Disown(r.group.State(), shards, time.Since(r.Credential.Founded()))

@@ -17,9 +17,10 @@
 
 `TestAWitnessThatARecoveryLeftOutHonoursNoToken` shows what stays open, as an expected failure.
 
-**A fix left to try.** A model that reviewed this argument noted that it holds only for the managers alone. `recover` could record itself on a majority of one shard before its cut, and a group
-that relies on a token could ask that majority before it grants leases. It has not been built.
+**A fix that was not tried.** A model that reviewed this argument noted that it holds only for the managers alone. `recover` could record itself on a majority of one shard before its cut, and a group
+that relies on a token could ask that majority before it grants leases. It was weighed, and not built. The pair may ask before the recovered managers have reached that shard, so it would have to
+go on asking, and an outage of the store would then end every lease. It would also leave a cluster without a store as it is.
 
-**Also seen, and open.** When the old pair met the recovered third manager on real processes, nothing committed, and the advised `recover` timed out.
+The stall when the old pair meets the recovered third manager [is fixed](left-out-replica-passes-for-a-copy.md).
 
 `TestAMemberRefusesALeaderThatLacksARecovery` failed with the rule removed, and passed 20 times under the race detector. The test in e2e takes 48 s, so a run of 20 was cut short, with no failure.

@@ -62,13 +62,14 @@ func (c *Core) needs(seat uint64) bool {
 // the highest term in them. A wrong judgement only wastes an election.
 func (c *Core) ballotObstacle() (ballotBlocker, uint64) {
 	found, term := none, c.hard.Term
-	trusted, empty := 0, 0
+	trusted, empty, electable := 0, 0, c.trustState.trusted && !lacksRecovery(c.hard.Term, c.last)
 	if c.trustState.trusted {
 		trusted++
 	}
 	for seat, p := range c.others() {
 		if c.present(seat, leaseTicks) && p.is(isTrusted) {
 			trusted++
+			electable = electable || !c.greeted(seat) || !lacksRecovery(p.term, p.last)
 		}
 		if !c.greeted(seat) {
 			if c.needs(seat) {
@@ -85,7 +86,7 @@ func (c *Core) ballotObstacle() (ballotBlocker, uint64) {
 		}
 	}
 	switch {
-	case trusted >= c.majority():
+	case trusted >= c.majority() && electable:
 		return trustedMajority, term
 	case found == none && empty >= c.majority() && c.hard.Commit > c.roster.Founded && c.now >= c.election.excusedUntil:
 		// Commits may have been on the lost disks alone. Only an operator may accept that.

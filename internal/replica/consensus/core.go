@@ -87,6 +87,7 @@ type Core struct {
 	parting    parting
 	tokens     [MaxSeats + 1]token // by the seat that stopped
 	held       bool
+	forked     bool   // its log has commits that a recovery gave up
 	acks       uint64 // how many have advanced a follower's progress
 }
 
@@ -163,7 +164,7 @@ func (c *Core) sit(group, seat uint64, size int) {
 // Tick advances time by TickEvery.
 func (c *Core) Tick() {
 	c.now++
-	if c.node == nil {
+	if c.node == nil || c.forked {
 		return
 	}
 	if c.parting.leaving {

@@ -49,7 +49,9 @@ func (c *Core) lease() int64 {
 	return leaseTicks
 }
 
-func (c *Core) mayCampaign() bool { return c.trustState.trusted && c.holds(c.seat, c.config.Address) }
+func (c *Core) mayCampaign() bool {
+	return c.trustState.trusted && c.holds(c.seat, c.config.Address) && !lacksRecovery(c.hard.Term, c.last)
+}
 
 // wait puts the next campaign off. The seats after the last leader's take
 // turns, which avoids split votes, and an unfit replica goes last.

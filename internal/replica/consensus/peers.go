@@ -69,6 +69,9 @@ func (c *Core) Offer(e Envelope, at Checkpoint) {
 }
 
 func (c *Core) receive(e Envelope) {
+	if c.forked {
+		return
+	}
 	if c.parting.leaving && e.kind != kindToken {
 		return
 	}
@@ -146,6 +149,10 @@ func (c *Core) follow(m *pb.Message) {
 		}
 		c.wait(c.lease())
 		c.noteLeaderCommit(m)
+	}
+	carriesLog := m.GetType() == pb.MsgApp || m.GetType() == pb.MsgSnap
+	if carriesLog && lacksRecovery(m.GetTerm(), c.last) && !c.compareCommits(m) {
+		return
 	}
 	switch m.GetType() {
 	case pb.MsgApp:

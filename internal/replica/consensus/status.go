@@ -106,6 +106,8 @@ func (c *Core) waiting() string {
 	switch {
 	case c.group == 0:
 		return "empty: waiting for a bootstrap, or to hear from its group"
+	case c.forked:
+		return forkedLog
 	case c.addresses == nil:
 		return "empty: waiting for a copy of the state"
 	case c.node == nil || !c.holds(c.seat, c.config.Address):
