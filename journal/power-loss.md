@@ -28,6 +28,7 @@ for a few seconds. `internal/base/durable` now syncs them all, and new credentia
 The old `no-sync` patch skipped every sync of the log, so replicas refused to start and the checker had nothing to judge. So did our first new one, which synced only a file's first record:
 a replica sees that an earlier file is shorter than the next one says. The present patch syncs a file as it begins and ends, so that only the log's tail is lost, as if the disk were old.
 The shard scenario then reports 11,060 violations of the records, 4,636 of at-most-once, and 118 outcomes that flipped.
+A shard has since learnt to notice such a loss, and stops before any client can. So the patch turns that off too, and only the clients' check can catch it.
 
 **Limits.** It is one host with one clock, and no real disk, so it says nothing of a drive that lies about a flush. Unsynced names and appends are always lost, never kept out of order. PostgreSQL is not covered.
 
