@@ -8,10 +8,11 @@ import (
 // A standby that ran on while its primary went back to older files holds a log that the primary has lost. It
 // reconnects, and reports positions that satisfy PostgreSQL, but it can replay none of the new log. At first it
 // shows by being ahead of the primary. Once the primary has passed it, it shows only by replaying nothing.
+// If a new record happens to begin where its own log ends, it even follows, with the wrong rows. So nothing is written while any is ahead.
 
-var errDiverged = errors.New("the database's synchronous standby holds a log that the primary has lost, so a failover " +
-	"would lose every new write; build it again from the primary, or, to get the lost writes back, " +
-	"stop the primary at once, before it spoils that log, and promote the standby")
+var errDiverged = errors.New("a standby of the database holds a log that the primary has lost, so a failover would lose every new write; " +
+	"build it again from the primary; to get the lost writes back, first pg_dump it and later load that into the primary, " +
+	"but do not restart or promote it, since the primary has overwritten part of its log")
 
 // followers knows which connections of standbys have been seen to replay what they were sent.
 type followers struct {
@@ -21,7 +22,7 @@ type followers struct {
 }
 
 // positions returns how far each standby is known to hold the primary's log, and whether one is ahead of its end.
-// A report has a connection's identity, and how far its standby has flushed and replayed.
+// A report has a connection's identity, how far its standby has flushed and replayed, and 1 if it is synchronous now.
 func (f *followers) positions(reports [][]int64, end int64) (held []int64, diverged bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -35,6 +36,7 @@ func (f *followers) positions(reports [][]int64, end int64) (held []int64, diver
 		switch present[connection] = first; {
 		case max(flushed, replayed) > end:
 			diverged = true
+		case report[3] == 0:
 		case replayed > first:
 			held = append(held, flushed)
 		default:

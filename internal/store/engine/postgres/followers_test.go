@@ -1,8 +1,11 @@
 package postgres
 
 import (
+	"errors"
 	"slices"
 	"testing"
+
+	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 func TestAStandbyCountsOnlyOnceItHasReplayedWhatItWasSent(t *testing.T) {
@@ -20,8 +23,37 @@ func TestAStandbyCountsOnlyOnceItHasReplayedWhatItWasSent(t *testing.T) {
 		{"it has been built again", []int64{3, 1000, 1000}, 1000, []int64{1000}, false},
 		{"it has replayed a part of the new log", []int64{3, 1200, 1100}, 1200, []int64{1200}, false},
 	} {
-		if held, diverged := f.positions([][]int64{step.report}, step.end); !slices.Equal(held, step.held) || diverged != step.diverged {
+		if held, diverged := f.positions([][]int64{append(step.report, 1)}, step.end); !slices.Equal(held, step.held) || diverged != step.diverged {
 			t.Errorf("when %s, it holds %v, and diverged is %v", step.when, held, diverged)
 		}
 	}
+}
+
+// A durabilityRow is a result of readDurability from a primary whose log ends at 500.
+type durabilityRow [][]int64
+
+func (r durabilityRow) Scan(into ...any) error {
+	*into[0].(*bool), *into[1].(*string), *into[2].(*bool) = true, "*", true
+	*into[3].(*int64), *into[4].(*[][]int64), *into[5].(*int64) = 500, r, 500
+	return nil
+}
+
+func TestNothingIsWrittenWhileASecondStandbyIsAhead(t *testing.T) {
+	for second, want := range map[int64]error{400: nil, 900: unfitError{errDiverged}} {
+		got, err := new(Engine).checkDurability(durabilityRow{{1, 500, 500, 1}, {2, second, second, 0}})
+		if !errors.Is(err, want) || !slices.Equal(got.standbys, []int64{500}) {
+			t.Errorf("with the second at %d, the synchronous ones hold %v, and the error is %v", second, got.standbys, err)
+		}
+	}
+}
+
+// The standby was away while its primary went back and came as far again. A new record begins where its own log ends.
+func TestADivergedStandbyThatMatchesAtTheBoundaryDoesNotCount(t *testing.T) {
+	var f followers
+	f.positions([][]int64{{1, 900, 900, 1}}, 900)
+	var wrong error
+	if held, _ := f.positions([][]int64{{1, 1000, 1000, 1}}, 1000); slices.Contains(held, 1000) {
+		wrong = errors.New("it counts as holding the primary's log")
+	}
+	knownbug.Expect(t, "diverged-standby-confirms-writes", wrong)
 }

@@ -22,9 +22,10 @@ import (
 const readDurability = `SELECT current_setting('fsync')::bool,
 	CASE WHEN current_setting('max_wal_senders')::int > 0 THEN current_setting('synchronous_standby_names') ELSE '' END,
 	pg_has_role('pg_read_all_stats', 'USAGE'), (pg_current_wal_flush_lsn() - '0/0')::bigint,
-	ARRAY(SELECT ARRAY[(extract(epoch FROM r.backend_start) * 1e6)::bigint + pid, (flush_lsn - '0/0')::bigint, (replay_lsn - '0/0')::bigint]
+	ARRAY(SELECT ARRAY[(extract(epoch FROM r.backend_start) * 1e6)::bigint + pid, (flush_lsn - '0/0')::bigint, (replay_lsn - '0/0')::bigint,
+			(sync_state <> 'potential')::int]
 		FROM pg_stat_replication r JOIN pg_stat_activity USING (pid)
-		WHERE sync_state IN ('sync', 'quorum') AND datid IS NULL AND flush_lsn IS NOT NULL AND replay_lsn IS NOT NULL),
+		WHERE sync_state IN ('sync', 'quorum', 'potential') AND datid IS NULL AND flush_lsn IS NOT NULL AND replay_lsn IS NOT NULL),
 	(pg_current_wal_flush_lsn() - '0/0')::bigint`
 
 // askStandbysEvery is the pause between looks at a standby that lacks a part of the log.
@@ -92,7 +93,7 @@ func (e *Engine) checkDurability(row pgx.Row) (positions logPositions, err error
 	positions.needed = standbysNeeded(names)
 	var diverged bool
 	positions.standbys, diverged = e.followers.positions(reports, end)
-	if diverged && !positions.safe(0) {
+	if diverged {
 		return positions, unfitError{errDiverged}
 	}
 	if !positions.safe(0) {
