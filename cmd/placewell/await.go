@@ -21,7 +21,8 @@ func awaitCommand() *cobra.Command {
 
 Run it between one restart and the next. A manager or store server is at work
 once it is healthy: it keeps up with its leader, its disk works, and its group
-commits. Until then, restarting another could stop the group.`,
+commits. Until then, restarting another could stop the group. A spare is at work
+once the managers list it as one.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	timeout := cmd.Flags().Duration("timeout", 10*time.Minute, "how long to wait before exiting with status 1")
@@ -62,7 +63,7 @@ func (o operator) atWork(ctx context.Context, s clusterStatus, name string) erro
 		itself := admin.Client{Dialer: o.Dialer, Managers: []string{name}}
 		replicas = append(itself.Replicas(ctx), s.Managers...)
 	}
-	err := fmt.Errorf("no machine, manager or store server is called %s", name)
+	err := s.checkSpare(name)
 	for _, r := range replicas {
 		if r.Address != name {
 			continue
@@ -73,4 +74,16 @@ func (o operator) atWork(ctx context.Context, s clusterStatus, name string) erro
 		err = nil
 	}
 	return err
+}
+
+// checkSpare is atWork for a server that has no seat.
+func (s clusterStatus) checkSpare(address string) error {
+	i := slices.IndexFunc(s.Servers, func(server admin.Server) bool { return server.Address == address })
+	switch {
+	case i < 0:
+		return fmt.Errorf("no machine, manager or store server is called %s", address)
+	case s.Servers[i].State != admin.ServerSpare:
+		return fmt.Errorf("%s is %s", address, s.Servers[i].State)
+	}
+	return nil
 }

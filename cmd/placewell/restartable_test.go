@@ -114,3 +114,14 @@ func TestAMachineOfADrainedZoneCanBeAwaited(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestASpareCanBeAwaited(t *testing.T) {
+	t.Parallel()
+	for state, want := range map[string]string{admin.ServerSpare: "<nil>", admin.ServerSilent: "a:1 is silent", admin.ServerUnused: "a:1 is unused"} {
+		var s clusterStatus
+		s.Servers = []admin.Server{{Address: "a:1", State: state}}
+		if got := fmt.Sprint(operator{}.atWork(t.Context(), s, "a:1")); got != want {
+			t.Errorf("a server that is %s gave %s", state, got)
+		}
+	}
+}
