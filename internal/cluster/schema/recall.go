@@ -14,7 +14,11 @@ import (
 // one has been admitted afterwards, since a version's erasures are fixed.
 func (c *Catalog) Recall(copied map[string]History) {
 	for table, theirs := range copied {
-		put(&c.Histories, table, c.Histories[table].joined(theirs))
+		ours, known := c.Histories[table]
+		if !known {
+			ours.KeepFor = theirs.KeepFor // Its zero would mean for ever.
+		}
+		put(&c.Histories, table, ours.joined(theirs))
 	}
 }
 

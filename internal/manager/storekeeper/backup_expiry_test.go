@@ -27,3 +27,15 @@ func TestRestoredRecordsAreKeptAsLongAsTheirBackupKeptThem(t *testing.T) {
 		}
 	}
 }
+
+func TestNewManagersTakeTheLongestExpiryThatTheShardsKnow(t *testing.T) {
+	t.Parallel()
+	for second, want := range map[time.Duration]time.Duration{time.Second: time.Minute, time.Hour: time.Hour, 0: 0} {
+		var catalog schema.Catalog
+		catalog.Recall(rollout.Histories{"kept": {KeepFor: time.Minute}})
+		catalog.Recall(rollout.Histories{"kept": {KeepFor: second}})
+		if got := catalog.Expiries()["kept"]; got != want {
+			t.Errorf("with a minute and %v, the expiry is %v", second, got)
+		}
+	}
+}
