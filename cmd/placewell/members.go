@@ -249,7 +249,7 @@ func storeCommand() *cobra.Command {
 		if err := m.checkSeat(*replicas, "--replicas"); err != nil {
 			return err
 		}
-		credential, err := m.Join(cmd.Context())
+		credential, err := m.JoinAt(cmd.Context(), m.listener.(*net.TCPListener))
 		if err != nil {
 			return err
 		}
@@ -264,9 +264,13 @@ func storeCommand() *cobra.Command {
 		if err := blocklist.CatchUp(cmd.Context(), dialer, m.Managers()); err != nil {
 			return err
 		}
+		witness, err := auditlog.NewWitness(cmd.Context(), slog.Default(), m.Dir, auditlog.ToLeader(dialer, m.Managers))
+		if err != nil {
+			return err
+		}
 		register := func(server *rpc.Server) {
 			blocklist.Serve(server)
-			server.Witness = auditlog.NewWitness(cmd.Context(), slog.Default(), auditlog.ToLeader(dialer, m.Managers)).See
+			server.Witness = witness.See
 		}
 		garbage.Limit() // Most of a large shard's heap is its filter of keys, which has no pointers.
 		return m.runReplica(cmd.Context(), shardDir, *replicas, dialer, func(ctx context.Context, group []string, agent *presence.Agent) error {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/placewell/placewell/internal/manager/auditlog"
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -43,11 +42,8 @@ func TestRestoredManagersRefuseARevokedStoreTokenWhileTheStoreIsSilent(t *testin
 		store.stop()
 		restore(false)
 		time.Sleep(5 * time.Second)
-		var wrong error
-		if c.joinAsStore(token) == nil {
-			wrong = errors.New("the revoked token got a store server's certificate")
-		}
-		knownbug.Expect(t, "restored-managers-accept-revoked-credential", wrong)
+		c.mentions(c.joinAsStore(token), "placewell credential store")
+		c.ok(c.joinAsStore(c.authority.Token(pki.Store, time.Now().Add(time.Hour))))
 	})
 }
 
@@ -60,17 +56,18 @@ func TestAReadWithoutManagersIsAuditedWhenTheyReturn(t *testing.T) {
 
 func TestAReadWithoutManagersIsAuditedThoughItsServerRestarts(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		knownbug.Expect(t, "own-client-leaves-no-audit-entry", startCluster(t, 1, 0, shortLease).auditOfAReadWithoutManagers(true))
+		c := startCluster(t, 1, 0, shortLease)
+		c.ok(c.auditOfAReadWithoutManagers(true))
 	})
 }
 
 // auditOfAReadWithoutManagers gives an error if the audit log never gets an admin's read of the store.
 func (c *cluster) auditOfAReadWithoutManagers(restartStore bool) error {
-	address, dir := c.freeAddress(), c.TempDir()
+	address, dir, spool := c.freeAddress(), c.TempDir(), c.TempDir()
 	startStore := func() (stop func()) {
 		life, end := context.WithCancel(c.Context())
 		config := c.storeConfig(dir, address)
-		witness := auditlog.NewWitness(life, config.Logger, auditlog.ToLeader(config.Dialer, func() []string { return c.addresses }))
+		witness := must(auditlog.NewWitness(life, config.Logger, spool, auditlog.ToLeader(config.Dialer, func() []string { return c.addresses })))(c.T)
 		register := config.Register
 		config.Register = func(server *rpc.Server) {
 			register(server)
@@ -110,10 +107,18 @@ func TestTheLeaderPrintsNoArgumentOfACommand(t *testing.T) {
 		c.startManager(c.addresses[0])
 		c.ok(c.Bootstrap(t.Context()))
 		must(c.BeginCommand(t.Context(), "deploy "+password))(t)
-		var wrong error
-		if strings.Contains(string(must(os.ReadFile(output.Name()))(t)), password) {
-			wrong = errors.New("the leader has printed a password that was given in place of a path")
+		if _, err := c.Drain(t.Context(), password, true); err == nil {
+			t.Fatal("a machine that does not exist was drained")
 		}
-		knownbug.Expect(t, "audit-log-keeps-settings-text", wrong)
+		if entries := fmt.Sprint(must(c.Audit(t.Context(), time.Time{}))(t)); !strings.Contains(entries, `drain "`+password+`"`) {
+			t.Errorf("an admin reads %s", entries)
+		}
+		c.stops[c.addresses[0]]()
+		files := must(filepath.Glob(filepath.Join(c.dirs[c.addresses[0]], "*", "*", "*")))(t)
+		for _, path := range append(files, output.Name()) {
+			if text, _ := os.ReadFile(path); strings.Contains(string(text), password) { // A directory has no text.
+				t.Errorf("%s has a password that was given as an argument", path)
+			}
+		}
 	})
 }

@@ -88,6 +88,7 @@ type manager struct {
 	group      *replica.Group
 	blobs      *blob.Store
 	blocklist  *enrol.Blocklist
+	hearsay    enrol.Hearsay
 	directory  *directory
 	sightings  sightings
 	tunnels    tunnel.Server
@@ -121,7 +122,7 @@ func Run(ctx context.Context, config Config) error {
 	opened := make(chan struct{})
 	m.group, err = replica.Open(replica.Config{
 		Dir: filepath.Join(m.Dir, LogDir), Address: m.Address, Members: m.Managers,
-		Role: pki.Manager, Dialer: m.Dialer, Server: server, Logger: m.Logger, LogBytes: logBytes,
+		Role: pki.Manager, Dialer: m.Dialer, Server: server, Logger: m.Logger, LogBytes: logBytes, Found: nameFounder,
 		CatchUp: func(ctx context.Context, others []string) error {
 			<-opened
 			return m.catchUp(ctx, others)
@@ -136,13 +137,16 @@ func Run(ctx context.Context, config Config) error {
 	m.Metrics.SetHealth(m.group.Healthy)
 	m.blobs.Serve(server)
 	m.blocklist.Serve(server)
+	m.hearsay.Serve(server, m.Authority)
 	profiling.Serve(ctx, server)
 	server.Handle(control.FleetService, []pki.Role{pki.Node}, func(conn context.Context, peer rpc.Peer) rpc.Handler {
 		m.learnGeneration(peer.Identity)
 		return m.acceptNode(conn, peer)
 	})
 	server.Handle(admin.Service, pki.Operators(), m.acceptOperator())
-	m.serveAudit(ctx, server)
+	if err := m.serveAudit(ctx, server); err != nil {
+		return errors.Join(err, m.group.Close())
+	}
 	server.Handle(binariesService, []pki.Role{pki.Manager}, m.binaryHolder().Accept)
 	counts := rpc.NewMux()
 	lease.Count.Handle(counts, m.ownCountdown)

@@ -52,7 +52,7 @@ func (r *leaderState) beginCommand(ctx context.Context, line string) (uint64, er
 	if err != nil {
 		return 0, err
 	}
-	r.Logger.Info("command", "role", author.Role, "name", author.Name, "line", line)
+	r.Logger.Info("command", "role", author.Role, "name", author.Name, "line", quotes.Omit(quotes.Mark(line, " ")))
 	return number, r.commit(writes...)
 }
 
@@ -67,20 +67,23 @@ func (r *leaderState) endCommand(ctx context.Context, ended admin.AuditEntry) (n
 }
 
 // serveAudit has the deeds that operators ask of this manager logged, and takes the reports of other servers.
-func (m *manager) serveAudit(ctx context.Context, server *rpc.Server) {
+func (m *manager) serveAudit(ctx context.Context, server *rpc.Server) error {
 	mux := rpc.NewMux()
 	finder.OpLeader.Handle(mux, m.whoLeads)
 	m.tunnels.Handle(mux)
 	auditlog.OpReport.Handle(mux, func(_ context.Context, report auditlog.Report) (struct{}, error) { return struct{}{}, m.record(report) })
 	server.Handle(auditlog.Service, []pki.Role{pki.Manager, pki.Store, pki.Node}, mux.Accept)
 
-	witness := auditlog.NewWitness(ctx, m.Logger, func(ctx context.Context, report auditlog.Report) error {
+	witness, err := auditlog.NewWitness(ctx, m.Logger, m.Dir, func(ctx context.Context, report auditlog.Report) error {
 		if leader := m.followed(); leader != "" {
 			_, err := auditlog.OpReport.CallOnce(ctx, m.Dialer, leader, rpc.Target{Role: pki.Manager, Service: auditlog.Service}, report)
 			return err
 		}
 		return m.record(report)
 	})
+	if err != nil {
+		return err
+	}
 	server.Witness = func(ctx context.Context, call rpc.OperatorCall) error {
 		if call.Service != admin.Service {
 			return witness.See(ctx, call)
@@ -90,6 +93,7 @@ func (m *manager) serveAudit(ctx context.Context, server *rpc.Server) {
 		}
 		return nil
 	}
+	return nil
 }
 
 // record puts a report in the audit log, if this manager leads.
@@ -98,6 +102,10 @@ func (m *manager) record(report auditlog.Report) error {
 	if err != nil {
 		return err
 	}
+	marked := quotes.MarkFromString(report.Text) // A deed quotes the names that the command was given.
+	if report.Each && r.upgraded() {
+		report.Text = marked
+	}
 	r.deciding.Lock()
 	defer r.deciding.Unlock()
 	writes, err := auditlog.Record(r.group.State(), report, time.Now())
@@ -105,7 +113,7 @@ func (m *manager) record(report auditlog.Report) error {
 		return err
 	}
 	if err = r.commit(writes...); err == nil {
-		r.Logger.Info("deed", "role", report.Role, "name", report.Name, "text", report.Text)
+		r.Logger.Info("deed", "role", report.Role, "name", report.Name, "text", quotes.Omit(marked))
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/sleep"
@@ -32,6 +33,8 @@ type revoker struct {
 	managers, storeServers *rpc.Pool
 	// logging is held from reading the log's list until its successor has been logged.
 	logging sleep.Mutex
+	// heardEveryServer is set once no server of the store can know more than these restored managers.
+	heardEveryServer atomic.Bool
 }
 
 func newRevoker(r *leaderState) *revoker {

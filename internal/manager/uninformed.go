@@ -3,6 +3,7 @@ package manager
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/fanout"
@@ -16,7 +17,8 @@ import (
 
 // Restored managers have forgotten the revocations since their backup. Until the store has told them, they serve no operator
 // but the one who restored them, give nodes no orders, and let nobody join. If the store is empty or forgotten, they wait only
-// for the nodes that are running. Empty store servers must join before they can show that they are empty, so they wait no longer than that.
+// for the nodes that are running. Empty store servers must join before their shard can show that it is empty. So they may once every
+// server of the store has given its list or shown that it has none, and at any time with a token that is too new for the store to know of.
 
 // nodesTellWithin is how long the nodes that are running take to find a leader.
 const nodesTellWithin = 3 * time.Second
@@ -28,17 +30,28 @@ func (r *leaderState) uninformed() bool { return *r.restorer.Load() != "" }
 
 // Screen implements pki.Screener.
 func (m *manager) Screen(peer pki.Identity) error {
-	if r := m.leaderState.Load(); r != nil && peer.Role.Operator() && *r.restorer.Load() != peer.Serial && r.uninformed() {
+	if !peer.Role.Operator() {
+		return nil
+	}
+	if err := m.hearsay.Revocations().Check(peer); err != nil {
+		return err
+	}
+	if r := m.leaderState.Load(); r != nil && *r.restorer.Load() != peer.Serial && r.uninformed() {
 		return errUninformed
 	}
 	return nil
 }
 
-func (r *leaderState) checkMayJoin(role pki.Role) error {
-	if r.uninformed() && (role != pki.Store || time.Since(r.began) < nodesTellWithin) {
+func (r *leaderState) checkMayJoin(joiner enrol.Joiner) error {
+	switch {
+	case !r.uninformed():
+		return nil
+	case joiner.Role != pki.Store:
 		return errUninformed
+	case r.revoker.heardEveryServer.Load(), joiner.Made.After(r.began):
+		return nil
 	}
-	return nil
+	return fmt.Errorf("%w; start a server at each of the store's addresses, or make this one a new token with `placewell credential store`", errUninformed)
 }
 
 // getInformed returns once the log has what the store knows to be revoked, or the term has ended.
@@ -70,16 +83,34 @@ func (v *revoker) ask(topology *kv.Topology) bool {
 		}
 	}
 	if servers == nil {
-		return topology.Silence() == "" && time.Since(v.began) > nodesTellWithin
+		if time.Since(v.began) <= nodesTellWithin {
+			return false
+		}
+		if all := v.stores.Servers(); !v.heardEveryServer.Load() {
+			told, blank := v.collect(all)
+			v.heardEveryServer.Store(told+blank == len(all))
+		}
+		return topology.Silence() == ""
 	}
+	told, _ := v.collect(servers)
+	return told > 0
+}
+
+// collect takes in the lists of store servers. It counts those that gave one, and those that have never joined.
+func (v *revoker) collect(servers []string) (told, blank int) {
 	ctx, cancel := context.WithTimeout(v.ctx, spreadFor)
 	defer cancel()
 	// Each has a new connection, since the pool may remember that it was down. They are sent no list, which a full disk would refuse.
-	lists := fanout.Answers(servers, func(address string) (*pki.Revocations, error) {
+	lists, errs := fanout.All(servers, func(address string) (*pki.Revocations, error) {
 		return enrol.Exchange.CallOnce(ctx, v.Dialer, address, rpc.Target{Role: pki.Store, Service: enrol.RevocationService, ByName: true}, nil)
 	})
-	for _, list := range lists {
-		v.Credential.Revoke(list)
+	for i, err := range errs {
+		if err == nil {
+			v.Credential.Revoke(lists[i])
+			told++
+		} else if errors.Is(err, rpc.ErrBlank) {
+			blank++
+		}
 	}
-	return len(lists) > 0
+	return told, blank
 }

@@ -153,8 +153,11 @@ func Run(ctx context.Context, config Config) error {
 	n.lease = leasing.New(config.Machine.Incarnation, func(rights lease.Rights) { n.standing.takeRights(clock.Now(), rights) })
 	config.Metrics.Add(n.measure)
 	n.addProgramMetrics(config.Metrics)
-	members := &rpc.Server{Credential: credential, Incarnation: config.Machine.Incarnation}
-	members.Witness = auditlog.NewWitness(ctx, slog.Default(), auditlog.ToLeader(n.dialer, config.Member.Managers)).See
+	witness, err := auditlog.NewWitness(ctx, slog.Default(), config.Member.Dir, auditlog.ToLeader(n.dialer, config.Member.Managers))
+	if err != nil {
+		return err
+	}
+	members := &rpc.Server{Credential: credential, Incarnation: config.Machine.Incarnation, Witness: witness.See}
 	reach.Serve(members, n.dialer)
 	n.reach = reach.Checker{Dialer: n.dialer, Server: members, Listen: n.supervisor.ListenForPeers, Changed: n.noteReach}
 	blobs.ServeDownloads(members)

@@ -66,6 +66,8 @@ type Config struct {
 	// from the other members, and is run again until it succeeds. After an
 	// election that needed every member, trust does not wait for it.
 	CatchUp func(ctx context.Context, others []string) error
+	// Found, if set, returns the first command of a group that this replica is told to found. It is given the founder's own, or nil.
+	Found func(founder pki.Identity, first []byte) ([]byte, error)
 	// CacheBytes and MemtableBytes size Pebble. The defaults suit a small state.
 	CacheBytes, MemtableBytes int64
 	// LogBytes is how much of the applied log stays in memory, and the size of

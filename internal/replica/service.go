@@ -74,15 +74,15 @@ func (g *Group) serve() {
 		return member.Serve
 	})
 
-	operators := rpc.NewMux()
-	opDescribe.Handle(operators, g.describe)
-	opFound.Handle(operators, g.found)
-	opRecover.Handle(operators, g.recover)
-	opReplace.Handle(operators, g.replace)
-	opBackup.Handle(operators, g.backup)
-	opCopyAhead.Handle(operators, g.copyAhead)
 	roles := pki.Operators(pki.Manager, g.config.Role)
 	g.config.Server.Handle(operatorService, roles, func(_ context.Context, peer rpc.Peer) rpc.Handler {
+		operators := rpc.NewMux()
+		opDescribe.Handle(operators, g.describe)
+		opFound.Handle(operators, func(ctx context.Context, f founding) (struct{}, error) { return g.found(ctx, peer.Identity, f) })
+		opRecover.Handle(operators, g.recover)
+		opReplace.Handle(operators, g.replace)
+		opBackup.Handle(operators, g.backup)
+		opCopyAhead.Handle(operators, g.copyAhead)
 		if peer.Role.Limited() {
 			return operators.Only(func(op uint16) bool { return op == uint16(opDescribe) }, fmt.Errorf("a %s cannot change or copy a replica", peer.Role))
 		}
@@ -108,7 +108,12 @@ func (g *Group) describe(context.Context, struct{}) (d description, err error) {
 }
 
 // found makes this replica the first of a new group.
-func (g *Group) found(ctx context.Context, f founding) (struct{}, error) {
+func (g *Group) found(ctx context.Context, founder pki.Identity, f founding) (_ struct{}, err error) {
+	if g.config.Found != nil {
+		if f.First, err = g.config.Found(founder, f.First); err != nil {
+			return struct{}{}, err
+		}
+	}
 	if len(f.First) > MaxCommand {
 		return struct{}{}, fmt.Errorf("the first command is over the limit of %d bytes", MaxCommand)
 	}

@@ -8,6 +8,8 @@ message such as `pool=4`.
 Test: `TestSecretsReachNoViewerBackupOrAuditEntry`.
 
 No pattern finds a bare password, so a command's arguments are now also encrypted on the managers' disks and in their backups. A restore under new credentials
-cannot read them. The leader's own output still has them, since it is the copy that outlasts a restore. The test was seen to fail without that.
+cannot read them. The test was seen to fail without that.
 
-**Expected failure.** `TestTheLeaderPrintsNoArgumentOfACommand` finds a password in the leader's output. It did so in 20 of 20 runs with the race detector, beside a CPU load.
+The leader's own output had them too, and so did the servers' words for a request, such as `drain "NAME"`. Those words are now encrypted from their first name on, and the output
+leaves out every argument. So the copy that outlasts a restore says who gave which command, but not for which machine.
+`TestTheLeaderPrintsNoArgumentOfACommand` was an expected failure before that.

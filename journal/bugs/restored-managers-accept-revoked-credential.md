@@ -8,10 +8,28 @@
 - **Cost:** While every shard is silent, nothing serves after a restore, and only one credential works. A restore of everything takes 3 s longer.
 - **Test:** `TestRestoredManagersTrustNobodyUntilTheStoreHasToldThem`.
 - **Wrong guess:** The first version took a shard's answer and one round of exchanges for enough. It went on even if that round had reached no server.
-- **What cannot be told apart:** The store is silent, and a server with a store token asks to join. In one history every disk is lost, and the store cannot be restored
-  until that server has joined. In the other the store is only cut off, and the token was revoked. So store tokens are taken after 3 s.
-  Empty managers likewise take any admin's certificate, since they know nothing until one of those has restored them.
 
-The latest fix's test failed without it, and passed 20 times under the race detector beside a CPU load.
+That test failed without the fix, and passed 20 times under the race detector beside a CPU load.
 
-**Expected failure.** `TestRestoredManagersRefuseARevokedStoreTokenWhileTheStoreIsSilent` shows that a revoked store token gets a certificate. It did so in 20 of 20 runs with the race detector, beside a CPU load.
+## Store tokens
+
+Store tokens were still taken after 3 s, since a store that has lost every disk cannot be restored until its servers have joined. We had held that this could not be
+told from a store that is cut off. That was wrong, because an empty server can be reached at its address and one that is cut off cannot.
+
+- **Fix:** A store server that has never joined answers each connection with the word `blank`. An old token is taken only once every server in the shard map has said that,
+  or given its list. A token now says when it was made, and one from after the leader's election is always taken, so a server that is gone for good blocks nothing.
+- **Cost:** A restore of everything needs all of the store's servers running, or a new token. An empty server of v0.7.0 does not say `blank`, so it needs the new token.
+  The word is not signed, so whoever holds all of the store's addresses can say it. A host whose date is ahead makes tokens that look new for that much longer.
+- **Test:** `TestRestoredManagersRefuseARevokedStoreTokenWhileTheStoreIsSilent`, which was an expected failure before.
+
+## Empty managers
+
+They took any admin's certificate, so a revoked admin could `bootstrap` or restore them, and every member then followed. After an honest `bootstrap`, they took revoked tokens until a member had connected.
+
+- **Fix:** A member gives its list to any manager that has no cluster. That manager refuses those operators and tokens until it stops, but logs none of it, since the member
+  may be a rehearsal's. The manager that founds a group also logs who told it to, and no member changes to a cluster whose founder it knows to be revoked. That holds however late the member returns.
+- **Cost:** An operator who restores with a revoked credential by mistake must do it again.
+- **Tests:** `TestEmptyManagersRefuseWhatAnyMemberKnowsToBeRevoked` and `TestNoMemberFollowsManagersThatARevokedAdminFounded`.
+- **What cannot be told apart:** No member has reached the empty managers. In one history the cluster is new and the admin valid. In the other the members are away and the admin
+  was revoked. So that admin can still found a cluster of its own on them, and read the settings of a backup that it holds. Asking for `manager.json` at each `bootstrap` would
+  tell the two apart, but would put the signing key on operators' hosts, and break every documented procedure.

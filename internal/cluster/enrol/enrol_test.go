@@ -31,7 +31,7 @@ func emptyManager(t *testing.T) (*pki.Authority, []string, *rpc.Server, *atomic.
 	authority := must.Get(pki.NewAuthority())
 	server := &rpc.Server{Credential: must.Get(authority.Issue(pki.Manager, "m"))}
 	leaders := new(atomic.Pointer[pki.Revocations])
-	Serve(server, authority, func(context.Context, pki.Role) error {
+	Serve(server, authority, func(context.Context, Joiner) error {
 		list := leaders.Load()
 		if list == nil {
 			return errors.New("no manager leads")

@@ -103,10 +103,14 @@ func replaceFile(path string, data []byte) error {
 	return durable.Names(path)
 }
 
+func (m Member) certificatePath(role pki.Role) string {
+	return filepath.Join(m.Dir, string(role)+".pem")
+}
+
 // keep obtains and renews a credential for role. The sponsor vouches for it; if
 // that is nil, it vouches for itself, or else shows the token.
 func (m Member) keep(ctx context.Context, role pki.Role, sponsor *pki.Credential) (*pki.Credential, error) {
-	path := filepath.Join(m.Dir, string(role)+".pem")
+	path := m.certificatePath(role)
 	credential, err := m.load(path, role)
 	if err != nil {
 		return nil, err

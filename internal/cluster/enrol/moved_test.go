@@ -18,7 +18,7 @@ func TestARenewalFindsTheManagersOfACorrectedFile(t *testing.T) {
 	store := must.Get(m.Join(t.Context()))
 
 	moved, listener := &rpc.Server{Credential: old.Credential}, must.Get(net.Listen("tcp", "127.0.0.1:0"))
-	Serve(moved, authority, func(context.Context, pki.Role) error { return nil }) // A renewal needs no leader.
+	Serve(moved, authority, func(context.Context, Joiner) error { return nil }) // A renewal needs no leader.
 	go func() { _ = moved.Serve(listener) }()
 	defer moved.Close()
 	old.Close()

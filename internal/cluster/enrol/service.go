@@ -3,6 +3,7 @@ package enrol
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/sleep"
@@ -22,11 +23,19 @@ type request struct {
 	Token     string
 }
 
+// A Joiner describes a valid token, without revealing it.
+type Joiner struct {
+	Role  pki.Role
+	Token pki.Subject
+	// Made is zero for a token of v0.7.0 or earlier.
+	Made time.Time
+}
+
 var sign = rpc.Op[request, []byte](1)
 
 // Serve signs certificates on a manager. A renewal needs neither a leader nor a quorum. A join with a token is refused unless
 // learn has just fetched the latest revocations, since an empty or outdated manager cannot tell whether the token or the name was revoked.
-func Serve(server *rpc.Server, authority *pki.Authority, learn func(context.Context, pki.Role) error) {
+func Serve(server *rpc.Server, authority *pki.Authority, learn func(context.Context, Joiner) error) {
 	server.Handle(service, []pki.Role{"", pki.Node, pki.Store}, func(_ context.Context, peer rpc.Peer) rpc.Handler {
 		mux := rpc.NewMux()
 		sign.Handle(mux, func(ctx context.Context, r request) ([]byte, error) {
@@ -36,8 +45,8 @@ func Serve(server *rpc.Server, authority *pki.Authority, learn func(context.Cont
 			if peer.Role != "" {
 				return authority.Sign(r.Role, r.Name, peer.Generation, r.PublicKey)
 			}
-			if err := learnSoon(ctx, learn, r.Role); err != nil {
-				return nil, outcome.Refused("this manager has not heard from a leader; members join after `placewell bootstrap` or `placewell restore managers`: %v", err)
+			if err := learnSoon(ctx, learn, Joiner{r.Role, pki.TokenSubject(r.Token), pki.TokenMade(r.Token)}); err != nil {
+				return nil, outcome.Refused("no leader has accepted the join token, and none does before `placewell bootstrap` or `placewell restore managers`: %v", err)
 			}
 			revoked := server.Credential.Revocations()
 			if revoked.Count(pki.TokenSubject(r.Token)) > 0 {
@@ -50,7 +59,7 @@ func Serve(server *rpc.Server, authority *pki.Authority, learn func(context.Cont
 }
 
 // learnSoon tries for a little while, so that members join as soon as their cluster is founded.
-func learnSoon(ctx context.Context, learn func(context.Context, pki.Role) error, joiner pki.Role) error {
+func learnSoon(ctx context.Context, learn func(context.Context, Joiner) error, joiner Joiner) error {
 	ctx, cancel := context.WithTimeout(ctx, catchUpTime)
 	defer cancel()
 	for {

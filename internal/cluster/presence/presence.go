@@ -212,7 +212,10 @@ func (a *Agent) hello(ctx context.Context) Order {
 	answers := make(chan Order, len(managers))
 	for _, address := range managers {
 		go func() {
-			order, _ := a.greet(ctx, address, report) // Another may answer.
+			order, err := a.greet(ctx, address, report) // Another may answer.
+			if err == nil && order.Leader == "" && order.Referral == "" {
+				_ = enrol.Warn(ctx, a.Dialer, address) // The next hello tries again.
+			}
 			if order.Referral != "" && !slices.Contains(managers, order.Referral) {
 				order, _ = a.greet(ctx, order.Referral, report)
 			}

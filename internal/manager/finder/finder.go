@@ -193,6 +193,7 @@ type answer struct {
 // probe asks one manager again and again whether it leads.
 func (l *links) probe(ctx context.Context, address string, answers chan<- answer) {
 	said := Leadership{Leading: true} // so that the first answer comes at once
+	var warned *rpc.Conn
 	for {
 		a := answer{address: address}
 		limited, cancel := context.WithTimeout(ctx, probeTimeout)
@@ -204,6 +205,9 @@ func (l *links) probe(ctx context.Context, address string, answers chan<- answer
 		// so a connection that a stale name server sent elsewhere is closed, and the name looked up again.
 		if err == nil && said.Leader == address && said.Address != address {
 			err = fmt.Errorf("the manager there is %s", said.Address)
+		}
+		if err == nil && said.Cluster.ID == 0 && conn != warned && enrol.Warn(limited, l.Dialer, address) == nil {
+			warned = conn
 		}
 		if err == nil {
 			err = l.meet(said)

@@ -50,6 +50,14 @@ func MarkString(text string) string {
 	return text[:start] + opening + literal + closing + text[start+len(literal):]
 }
 
+// MarkFromString makes a quote of the first string literal in text, and all that follows it.
+func MarkFromString(text string) string {
+	return strings.Replace(Mark(text, `"`), `"`+opening, opening+`"`, 1)
+}
+
+// Omit returns text without its quotes, for a server's own output.
+func Omit(text string) string { return quote.ReplaceAllString(text, "...") }
+
 // A Treatment returns what stands for the inside of a quote.
 type Treatment func(inside string) string
 

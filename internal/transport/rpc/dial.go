@@ -136,7 +136,7 @@ func (d *Dialer) Connect(ctx context.Context, conn net.Conn, target Target) (*Co
 	if err != nil {
 		s.Close()
 		lane.close()
-		return nil, outcome.Refused("connect to %s at %s: %w", target.Service, s.RemoteAddr(), err)
+		return nil, outcome.Refused("connect to %s at %s: %w", target.Service, s.RemoteAddr(), nameBlank(err))
 	}
 	s.incarnation = target.Incarnation
 	lane.join(accepted, true)
