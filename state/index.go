@@ -53,7 +53,7 @@ func SameSince(number uint64) IndexOption {
 }
 
 // StableMethods says that the marshalling methods of the index's fields read and write each value as they did in the last build.
-// Without it, each deploy fills the index again if a field has such methods, and is no UUID or the like.
+// Without it, each deploy fills the index again if a field has such methods, other than a time or a well-known UUID type.
 // Leave it out of a build that changes them.
 func StableMethods() IndexOption {
 	return func(o *table.IndexOptions) { o.StableMethods = true }

@@ -54,10 +54,9 @@ type Index struct {
 type indexField struct {
 	index      []int
 	typ        reflect.Type
-	sorts      bool
 	descending bool
 	encode     func([]byte, reflect.Value) []byte
-	spelling   spelling
+	respelled  bool
 	// stored encodes it as a record does.
 	stored encoder
 }
@@ -88,11 +87,12 @@ func (d *Declaration) defineIndexes() {
 
 func (x *Index) define() (err error) {
 	d, own, options := x.table, x.table.forms[0], x.options
-	if x.group, err = own.indexField(Ordering{Field: options.Group}, false); err != nil {
+	if x.group, err = own.indexField(Ordering{Field: options.Group}); err != nil {
 		return err
 	}
 	x.name = fmt.Sprintf("%q", options.Group)
-	if x.group.spelling == respelled {
+	dependsOnBuild := x.group.respelled
+	if x.group.respelled {
 		suffix, err := x.group.respelledName()
 		if err != nil {
 			return err
@@ -100,14 +100,14 @@ func (x *Index) define() (err error) {
 		x.name += suffix
 	}
 	for _, o := range options.Order {
-		f, err := own.indexField(o, true)
+		f, err := own.indexField(o)
 		if err != nil {
 			return err
 		}
-		if f.spelling == respelled {
+		if !f.canSort() {
 			return fmt.Errorf("%s is a %s, which marshals itself, so another build may sort its values otherwise; sort by a field of a plain type", o.Field, f.typ)
 		}
-		x.order = append(x.order, f)
+		x.order, dependsOnBuild = append(x.order, f), dependsOnBuild || f.respelled
 		x.name += fmt.Sprintf(", %q", o.Field)
 		if o.Descending {
 			x.name += " descending"
@@ -130,15 +130,18 @@ func (x *Index) define() (err error) {
 	default:
 		d.indexes, d.schema.Indexes = append(d.indexes, x), slices.Insert(d.schema.Indexes, place, x.name)
 	}
-	if !options.StableMethods && (x.group.dependsOnBuild() || slices.ContainsFunc(x.order, indexField.dependsOnBuild)) {
-		d.schema.Refilled = slices.Compact(slices.Sorted(slices.Values(append(d.schema.Refilled, x.name))))
+	if listed := &d.schema.Refilled; dependsOnBuild {
+		if options.StableMethods {
+			listed = &d.schema.Vouched
+		}
+		*listed = slices.Compact(slices.Sorted(slices.Values(append(*listed, x.name))))
 	}
 	return nil
 }
 
 // indexField finds a field by its stored names, which are joined by dots.
-func (f *format) indexField(o Ordering, sorts bool) (indexField, error) {
-	found, p := indexField{sorts: sorts, descending: o.Descending}, f.root
+func (f *format) indexField(o Ordering) (indexField, error) {
+	found, p := indexField{descending: o.Descending}, f.root
 	for name := range strings.SplitSeq(o.Field, ".") {
 		m, ok := p.members[name]
 		if !ok {
@@ -150,7 +153,7 @@ func (f *format) indexField(o Ordering, sorts bool) (indexField, error) {
 	if found.encode == nil {
 		return found, fmt.Errorf("%s is a %s, and must be a string, number, boolean, array of bytes or time.Time", o.Field, p.typ)
 	}
-	found.spelling, found.stored = spellingOf(p.typ, sorts), *encoders{}.of(p.typ, o.Field)
+	found.respelled, found.stored = mayRespell(p.typ), *encoders{}.of(p.typ, o.Field)
 	return found, nil
 }
 
@@ -192,28 +195,22 @@ func orderedFloat(f float64) uint64 {
 }
 
 // appendInOrder takes an addressable value of the field.
-func (f indexField) appendInOrder(order []byte, value reflect.Value) ([]byte, error) {
-	switch {
-	case f.spelling == respelled:
-		return f.appendRespelled(order, value)
-	case f.spelling == verbatim && !isBlank(value):
-		if same, _ := marshalsVerbatim(value); !same && !f.sorts {
-			return f.appendAsWritten(order, value)
-		} else if !same {
-			return nil, fmt.Errorf("this %s does not marshal as its own bytes; index a field of a plain type", f.typ)
-		}
-	}
+func (f indexField) appendInOrder(order []byte, value reflect.Value) []byte {
 	start := len(order)
 	order = f.encode(order, value)
 	for i := start; f.descending && i < len(order); i++ {
 		order[i] = ^order[i]
 	}
-	return order, nil
+	return order
 }
 
 // groupKey takes an addressable value of the group's field.
 func (x *Index) groupKey(value reflect.Value) (kv.Key, error) {
-	identity, err := x.group.appendInOrder(kv.AppendOrdered(nil, x.name), value)
+	name := kv.AppendOrdered(nil, x.name)
+	if !x.group.respelled {
+		return kv.Group(x.table.schema.Name, x.group.encode(name, value)), nil
+	}
+	identity, err := x.group.appendRespelled(name, value)
 	return kv.Group(x.table.schema.Name, identity), err
 }
 
@@ -222,8 +219,8 @@ func (x *Index) entry(key string, value any) (kv.Key, error) {
 	record := reflect.ValueOf(value).Elem()
 	group, err := x.groupKey(record.FieldByIndex(x.group.index))
 	var order []byte
-	for i := 0; i < len(x.order) && err == nil; i++ {
-		order, err = x.order[i].appendInOrder(order, record.FieldByIndex(x.order[i].index))
+	for _, f := range x.order {
+		order = f.appendInOrder(order, record.FieldByIndex(f.index))
 	}
 	return group.Entry(order, key), err
 }

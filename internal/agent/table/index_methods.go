@@ -5,67 +5,33 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/fxamacker/cbor/v2"
 )
 
-// Entries outlive the build that wrote them. Of a type that marshals itself, only the bytes that it writes mean the
-// same in the next build, so its entries depend on those and not on its memory.
+// Entries outlive the build that wrote them, and no sample shows what a type's marshalling methods do with other values, or in another
+// build. So such a type is grouped by the bytes that it writes, and each build fills its index unless the program vouches for the methods.
 
-// A spelling says how an indexed field's stored form relates to its memory.
-type spelling int
-
-const (
-	// noMethods is that of a type which the table encodes.
-	noMethods spelling = iota
-	// verbatim is that of a string or array that marshals as its own bytes, as a UUID does. Each value is checked.
-	verbatim
-	// respelled is that of any other type with methods, such as an enum that is stored by name. It has no lasting order.
-	respelled
-)
+// identifierTypes marshal as their own bytes in every release, since their formats say so. Indexes take them for plain arrays.
+var identifierTypes = []string{
+	"github.com/google/uuid.UUID",
+	"github.com/gofrs/uuid.UUID",
+	"github.com/gofrs/uuid/v5.UUID",
+	"github.com/oklog/ulid/v2.ULID",
+	"github.com/segmentio/ksuid.KSUID",
+}
 
 var errVaries = errors.New("its methods marshal one value in several ways, so its group could not be found; index a field of a plain type")
 
-// spellingOf takes a type that has an orderedEncoder. If its methods reject the sample, it is
-// taken for verbatim only if it sorts, since it cannot do that otherwise.
-func spellingOf(t reflect.Type, sorts bool) spelling {
-	sample := reflect.New(t).Elem()
-	switch {
-	case !holdsMarshaller(t):
-		return noMethods
-	case marshallerOf(t) == nil: // Its elements have the methods.
-		return respelled
-	case t.Kind() == reflect.String:
-		sample.SetString(" Sample-1 ")
-	case t.Kind() == reflect.Array:
-		for i := range t.Len() {
-			sample.Index(i).SetUint(uint64(i + 1))
-		}
-	default:
-		return respelled
-	}
-	if same, err := marshalsVerbatim(sample); same || err != nil && sorts {
-		return verbatim
-	}
-	return respelled
+// mayRespell reports whether what a type is stored as depends on the program's code.
+func mayRespell(t reflect.Type) bool {
+	return holdsMarshaller(t) && !slices.Contains(identifierTypes, t.PkgPath()+"."+t.Name())
 }
 
-// dependsOnBuild reports whether another build's methods may give the field other entries. Even those of a verbatim string may read an old name as a new one.
-func (f indexField) dependsOnBuild() bool {
-	return f.spelling == respelled || f.spelling == verbatim && f.typ.Kind() == reflect.String
-}
-
-// marshalsVerbatim takes an addressable string or array of bytes, on which its methods need not work.
-func marshalsVerbatim(v reflect.Value) (bool, error) {
-	var own []byte
-	if v.Kind() == reflect.String {
-		own = []byte(v.String())
-	} else {
-		own = v.Bytes()
-	}
-	data, err := guard(func([]byte) ([]byte, error) { return cbor.Marshal(v.Addr().Interface()) }, nil)
-	return bytes.Equal(data, appendText(nil, own)) || bytes.Equal(data, append(appendHead(nil, cborBytes, uint64(len(own))), own...)), err
+// canSort is false for a number with methods, such as an enum that is stored by name. A new constant reorders that, with no change to the methods.
+func (f indexField) canSort() bool {
+	return !f.respelled || f.typ.Kind() == reflect.String || f.typ.Kind() == reflect.Array && marshallerOf(f.typ) != nil
 }
 
 // appendRespelled appends what a group's value is stored as. A zero that cannot be stored has a group too, since a record may lack the field.
@@ -82,19 +48,6 @@ func (f indexField) appendRespelled(buf []byte, v reflect.Value) ([]byte, error)
 		return nil, errVaries
 	}
 	return append(buf, data...), nil
-}
-
-// appendAsWritten appends a verbatim group's value that its methods respell. It shares the group of a string that is written alike.
-func (f indexField) appendAsWritten(buf []byte, v reflect.Value) ([]byte, error) {
-	data, err := f.appendRespelled(nil, v)
-	var written any
-	if err == nil && f.typ.Kind() == reflect.String && cbor.Unmarshal(data, &written) == nil {
-		switch written.(type) {
-		case string, []byte:
-			return f.encode(buf, reflect.ValueOf(written).Convert(f.typ)), nil
-		}
-	}
-	return append(append(buf, 0, 1), data...), err // No ordered string begins so.
 }
 
 // respelledName returns what a respelled group adds to its index's name. So the index is filled

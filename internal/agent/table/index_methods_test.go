@@ -1,6 +1,8 @@
 package table_test
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -8,6 +10,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+
+	"github.com/google/uuid"
 
 	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/base/must"
@@ -62,19 +66,10 @@ func TestAnIndexIsFilledAgainOnceItsZeroMeansSomethingElse(t *testing.T) {
 	}
 }
 
-type (
-	identifier [4]byte
-	salted     string
-)
+type salted string
 
-func (id identifier) MarshalBinary() ([]byte, error) { return id[:], nil }
-func (s salted) MarshalBinary() ([]byte, error)      { return []byte(rand.Text()), nil }
-func (*salted) UnmarshalBinary([]byte) error         { return nil }
-
-func (id *identifier) UnmarshalBinary(data []byte) error {
-	copy(id[:], data)
-	return nil
-}
+func (s salted) MarshalBinary() ([]byte, error) { return []byte(rand.Text()), nil }
+func (*salted) UnmarshalBinary([]byte) error    { return nil }
 
 func TestAnIndexTakesOnlyMethodsThatItCanRelyOn(t *testing.T) {
 	sorted, _ := indexedBy[status]()
@@ -86,14 +81,14 @@ func TestAnIndexTakesOnlyMethodsThatItCanRelyOn(t *testing.T) {
 		}
 	}
 
-	ids := statetest.NewTable[cargo[identifier]]("held")
-	byID := state.NewIndex[identifier](ids, "Value", state.Descending("Value"))
+	ids := statetest.NewTable[cargo[uuid.UUID]]("held")
+	byID := state.NewIndex[uuid.UUID](ids, "Value", state.Descending("Value"))
 	if got := must.Have(table.Describe([]table.Any{ids}))(t)[0].Indexes; !slices.Equal(got, []string{`"Value", "Value" descending in schema 0`}) {
 		t.Errorf("an index of v0.7.0 would be filled again, as %q", got)
 	}
 	ctx := (&harbour{t: t, store: memory.New()}).deploy(ids)
-	must.Pass(t, ids.Put(ctx, "k", cargo[identifier]{Value: identifier{7}}))
-	expectListed(ctx, t, byID, identifier{7}, 1)
+	must.Pass(t, ids.Put(ctx, "k", cargo[uuid.UUID]{Value: uuid.UUID{7}}))
+	expectListed(ctx, t, byID, uuid.UUID{7}, 1)
 }
 
 func TestAVersionThatMayNotWriteDeletesNoEntry(t *testing.T) {
@@ -269,5 +264,60 @@ func TestStringsThatAreWrittenAlikeShareAGroup(t *testing.T) {
 	}
 	for _, name := range names {
 		expectListed(ctx, t, byName, name, 2)
+	}
+}
+
+// A currency is written in capitals, and an empty class as "standard".
+type (
+	currency [3]byte
+	class    string
+)
+
+func (c currency) MarshalBinary() ([]byte, error) { return bytes.ToUpper(c[:]), nil }
+func (c class) MarshalBinary() ([]byte, error)    { return []byte(cmp.Or(c, "standard")), nil }
+
+func (c *currency) UnmarshalBinary(data []byte) error {
+	copy(c[:], data)
+	return nil
+}
+
+func (c *class) UnmarshalBinary(data []byte) error {
+	*c = class(data)
+	return nil
+}
+
+func TestMethodsThatRespellFewValuesAreTreatedAsAnyOthers(t *testing.T) {
+	expectRespelled(t, currency([]byte("usd")))
+	expectRespelled(t, class(""))
+}
+
+func expectRespelled[T any](t *testing.T, value T) {
+	t.Helper()
+	held, byValue := indexedBy[T]()
+	ctx := (&harbour{t: t, store: memory.New()}).deploy(held)
+	must.Pass(t, held.Put(ctx, "k", cargo[T]{Value: value}))
+	expectListed(ctx, t, byValue, value, 1)
+	described := must.Have(table.Describe([]table.Any{held}))(t)[0]
+	if described.Indexes[0] == `"Value" in schema 0` || len(described.Refilled) == 0 {
+		t.Errorf("an index by a %T would use the entries of v0.7.0, or of other methods: %+v", value, described.Indexes)
+	}
+}
+
+func TestARollbackKeepsOnlyAnIndexThatItsBuildHasKept(t *testing.T) {
+	store := statetest.NewStore(t)
+	var builds [3]*state.Table[cargo[reason]]
+	var indexes [3]*state.Index[reason, cargo[reason]]
+	for i := range builds {
+		builds[i] = statetest.NewTable[cargo[reason]]("held")
+		indexes[i] = state.NewIndex[reason](builds[i], "Value", state.StableMethods())
+	}
+	without := statetest.NewTable[cargo[reason]]("held")
+	for _, build := range []statetest.Table{builds[0], without, builds[1], builds[2]} {
+		store.Deploy(build)
+	}
+	store.Settle()
+	expectListed(store.Deploy(builds[1]).Context(), t, indexes[1], "late", 0)
+	if _, _, err := indexes[0].List(store.Deploy(builds[0]).Context(), "late", "", 1); !errors.Is(err, state.ErrIndexIncomplete) {
+		t.Errorf("past a build that lacked the index, and may have changed the methods: %v", err)
 	}
 }

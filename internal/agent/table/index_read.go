@@ -115,9 +115,7 @@ func (x *Index) CursorAt(values []any) (cursor string, err error) {
 		}
 		addressable := reflect.New(x.order[i].typ).Elem()
 		addressable.Set(reflect.ValueOf(value))
-		if position, err = x.order[i].appendInOrder(position, addressable); err != nil {
-			return "", err
-		}
+		position = x.order[i].appendInOrder(position, addressable)
 	}
 	return indexCursor(string(position)), nil
 }
