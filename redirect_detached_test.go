@@ -52,3 +52,27 @@ func TestWorkAfterARedirectIsRefusedOnlyIfTheRequestMayRunAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestBackgroundWorkCannotWriteForARequestThatMayRunAgain(t *testing.T) {
+	notes := state.NewTable[int]("redirect-notes")
+	detached, written := make(chan context.Context, 1), make(chan error, 1)
+	front := placewell.Define("front", placewell.New[empty], placewell.Route("/", func(_ *empty, w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Location", "http://b.example/")
+		w.WriteHeader(http.StatusPermanentRedirect)
+		detached <- context.WithoutCancel(r.Context())
+	}))
+	queue := make(chan context.Context)
+	worker := placewell.Define("worker", placewell.New[empty], placewell.Background(func(*empty, context.Context) error {
+		written <- notes.Put(<-queue, "k", 1)
+		return nil
+	}))
+	p := placewelltest.Start(t, placewelltest.Together, placewelltest.Config{Modules: []placewell.Module{front, worker}})
+	request := must.Get(http.NewRequest(http.MethodPut, p.URL, nil))
+	request.Header.Set("Idempotency-Key", "one")
+	response, err := http.DefaultTransport.RoundTrip(request)
+	must.Pass(t, err)
+	response.Body.Close()
+	if queue <- <-detached; <-written == nil {
+		t.Error("the write was made")
+	}
+}

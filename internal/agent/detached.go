@@ -78,14 +78,14 @@ func (r *request) admitStep(ctx context.Context) error {
 	if r.owner.IsCurrent() && !r.over.Load() || endsWithItsFrame(ctx) {
 		return nil
 	}
-	trace := goroutine.Trace(debug.Stack())
-	if isRuntimes(trace) {
-		return nil
-	}
 	if r.exchange != nil {
 		if err := r.exchange.ActDetached(); err != nil {
 			return err
 		}
+	}
+	trace := goroutine.Trace(debug.Stack())
+	if isRuntimes(trace) {
+		return nil
 	}
 	d, module := &r.workload.detached, frameOf(ctx).at.Node.Module
 	d.mu.Lock()

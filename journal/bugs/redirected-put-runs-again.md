@@ -8,6 +8,7 @@
 - **Holes in the second:** A model following a lead found that the process compared only paths. So it refused work after a redirect to the same host, or to another query. It also took the path from a field that a handler can change,
   and that is empty if the path has an escape. The work then ran twice again. The process now keeps the address that it was sent, compares it as the gateway does, and allows the second run only if it will refuse the work.
   `TestWorkAfterARedirectIsRefusedOnlyIfTheRequestMayRunAgain` was seen to fail in each way, and passed 20 times under load.
+  Work that a `Background` function did with the request's context was not refused either, until `TestBackgroundWorkCannotWriteForARequestThatMayRunAgain` showed it. That passed 20 times too.
 - **Cost:** A keyed request can no longer follow a 302 or 307 that changes only the host, nor a 301 or 308 that comes after a remote call. A program that was built with v0.7.0 sends no trailer, so only its status counts.
 - **Tests:** `TestAKeyedPutRunsOnceAcrossHosts` and `TestWorkBeforeAPermanentRedirectIsNotRepeatedAtTheOtherHost`. Both were seen to fail without the fix, and passed 20 times under load.
 
@@ -15,5 +16,9 @@
 
 In one history, middleware answers 308 and does nothing. In the other, the handler writes to a database of its own and then answers 308, which tells the client to send the same request to the other host.
 The runtime sees the same bytes in both. Refusing both would bring back the endless redirect of the first, so it believes the status.
+
+**Refusing the second run was tried.** No work is then repeated, but the case `keyed-delete-loops-at-301` fails again: behind ordinary middleware, a keyed `DELETE` never runs, and its client gives up after 20 redirects.
+The gateway must either run the second hop or not, and has the same evidence in both histories, so one of the two promises breaks. Asking the program to declare its canonical host would be a new feature, and that
+case would fail until it did. The second history is also the one that misuses HTTP: a 308 asks for the same request again, and a client without a key would repeat the work too.
 
 **Expected failure.** `TestWorkOutsideTheStoreIsNotRepeatedAfterAPermanentRedirect` shows the second run of work that the runtime cannot see. It did so in 20 of 20 runs with the race detector, beside a CPU load.
