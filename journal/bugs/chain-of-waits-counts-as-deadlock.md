@@ -34,3 +34,17 @@ A note outlasts its wait, so the waits of reads and takes that are over can stil
 **Test.** `TestAChainOfWaitsIsNoDeadlock`, which was an expected failure, and `TestACycleOfWaitsIsBrokenAtOnce`. Both passed 20 runs with the race detector.
 
 **Expected failure.** `TestAChainOfWaitsIsNoDeadlockJustAfterARealOne` shows that a chain is broken just after a real deadlock. It did so in 20 of 20 runs with the race detector, beside a CPU load.
+
+## A second attempt, taken back
+
+In the second after a deadlock, a server still searched for a cycle before each abort, but began after 10 ms in place of 50. The store in memory then committed 0.7 to 2.7 times as much as before.
+A real cluster did worse where most clients met, and transactions again reached the limit of 3 s. That costs more than the needless abort does. Beginning after 4 ms did not mend it.
+
+These are commits in 8 s on one shard, with both builds running side by side on a very busy host.
+
+| Clients, records, locks each | Present rule, two runs | Always searching, two runs | Its failures at 3 s |
+| --- | --- | --- | --- |
+| 16, 8, 2 | 234, 293 | 476, 421 | 0, 0 |
+| 64, 30, 3 | 159, 184 | 96, 130 | 0, 0 |
+| 100, 50, 2 | 993, 827 | 804, 593 | 0, 0 |
+| 200, 100, 2 | 2,247, 1,666 | 956, 732 | 3, 5 |

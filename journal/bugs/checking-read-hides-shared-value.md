@@ -17,3 +17,14 @@ So a read on which its own goroutine has written does not count against another 
 
 **Test.** `TestAValueFromAnotherGoroutineOverwritesNoChange`, which was an expected failure, and `TestAnyReadMayBeHandedToAnyGoroutine`. Both passed 20 runs with the race detector under load.
 `TestAValueFromAnEarlierTurnOverwritesNoChange` shows the second history, and is an expected failure.
+
+## Why the second history stays open
+
+**The values do not tell them apart.** Let the record start at 0. In the second history, the accesses are `Get` 0, `Put` 1, and on another goroutine `Get` 1, `Put` 1. Two correct legs that each raise the record to at least 1
+make just those accesses. So any rule that refuses the one refuses the other.
+
+**Refusing both was tried,** by allowing no turns. The expected failure then passes. But the plain booking of the case `parallel-calls-lose-change` fails, as do all of 20 bookings whose workers share debits under a lock.
+Both are correct by the manual of v0.7.0, and the first has only whole calls, one after the other.
+
+**That would not remove the mistake either.** One goroutine can read, write, read again and write what follows from its first read. To refuse that is to refuse a second `Put` of any record, and so two calls in a row of one method.
+In each of these histories nothing overlaps, every `Get` returns the latest write, and every `Put` stores what it was given. The commit is what the same lines would leave in a variable.

@@ -5,3 +5,5 @@
 - **Fix:** Each call into a module that has taken part in a transaction has its own frame.
 - **Cost:** One allocation for each such call. The call that runs a module's first transaction in a process may still share its frame with earlier ones of its request.
 - **Test:** `TestAMethodsFailureRefusesNoGoroutineOfItsEarlierCall` was seen to fail, and passed 20 runs with the race detector on a loaded host.
+- **Open:** That first call. The earlier calls have the very same context, and nothing shows that one has kept it. A frame for every call would mend it, but no repeated local call would then be free of allocations, which two tests require.
+  `TestAModulesFirstFailureRefusesNoGoroutineOfAnEarlierCall` is an expected failure, and showed it in 20 of 20 such runs.

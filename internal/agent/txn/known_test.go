@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/placewelltest"
@@ -57,5 +58,59 @@ func TestAValueFromAnEarlierTurnOverwritesNoChange(t *testing.T) {
 			wrong = errors.New("the commit lacks an addition")
 		}
 		knownbug.Expect(t, "checking-read-hides-shared-value", wrong)
+	})
+}
+
+func TestAModulesFirstFailureRefusesNoGoroutineOfAnEarlierCall(t *testing.T) {
+	t.Parallel()
+	p := placewelltest.Start(t, placewelltest.Together, placewelltest.Config{Modules: modules})
+	var wrong error
+	// The first request teaches the process the call. A call that is timed or sampled shares no context, so it takes many.
+	for _, warm := range []bool{false, true} {
+		wantTold(t, post(t, p.URL+plainPathOf(func(_ http.ResponseWriter, r *http.Request) {
+			var earlier context.Context
+			hand, failed := startWorker(), false
+			method := register(func(ctx context.Context) error {
+				if failed = warm && ctx == earlier; failed {
+					wantError(t, nested(fail)(ctx), errOwn)
+				}
+				earlier = ctx
+				return nil
+			})
+			for i := 0; i < 10_000 && !failed; i++ {
+				_, err := near.Call(r.Context(), method)
+				wantError(t, err, nil)
+			}
+			wrong = <-hand(func() error { return putA(context.WithoutCancel(earlier)) })
+		}), ""), "done 200")
+	}
+	knownbug.Expect(t, "later-call-refuses-detached-write", wrong)
+}
+
+func TestAScansWaitsForLocksDoNotAddUp(t *testing.T) {
+	withAccounts(t, func(ctx context.Context, t *testing.T) {
+		const records = 8
+		for key := range records {
+			wantError(t, addTo(key)(ctx), nil)
+		}
+		page, _, err := accounts.Scan(ctx, "", records)
+		wantError(t, err, nil)
+		// Each record is locked for a second, from just before the scan gets to it.
+		var all []step
+		for i, entry := range page {
+			hold := nested(inTurn(func(ctx context.Context) error { return add(ctx, entry.Key, 1) }, pause(1000)))
+			all = append(all, func(ctx context.Context) error { return inTurn(pause(900*i), hold)(state.Outside(ctx)) })
+		}
+		var wrong error
+		scan := func(ctx context.Context) error {
+			ctx, cancel := context.WithTimeout(state.Outside(ctx), 3*time.Second)
+			defer cancel()
+			for cursor, more := "", true; more; more = cursor != "" {
+				_, cursor, wrong = accounts.Scan(ctx, cursor, 1)
+			}
+			return nil
+		}
+		wantError(t, sideBySide(append(all, inTurn(pause(1), scan))...)(ctx), nil)
+		knownbug.Expect(t, "scan-waits-for-each-lock", wrong)
 	})
 }
