@@ -89,6 +89,7 @@ func restoreTableCommand() *cobra.Command {
 	cmd.Long = cmd.Short + ".\n\n" + targetHelp
 	flags := addPastFlags(cmd)
 	as := cmd.Flags().String("as", "", "the `name` of the new table")
+	without := cmd.Flags().StringSlice("without", nil, "the `fields` of an earlier schema from which a conversion made one that has been erased")
 	_ = cmd.MarkFlagRequired("as") // It exists.
 	return operate(cmd, func(ctx context.Context, o operator) error {
 		_, err := o.table(ctx, o.args[0])
@@ -105,21 +106,33 @@ func restoreTableCommand() *cobra.Command {
 		}
 		flags.askManagers(o)
 		return flags.withPast(ctx, o.args[1], func(past *restore.Past, _ *archive.Archive, _ archive.Chosen) error {
-			return o.copyTable(ctx, past, store, admin.CopiedTable{Name: *as, From: o.args[0], Seal: past.Seal()})
+			return o.copyTable(ctx, past, store, admin.CopiedTable{Name: *as, From: o.args[0], Seal: past.Seal()}, *without)
 		})
 	})
 }
 
-func (o operator) copyTable(ctx context.Context, past *restore.Past, store *kv.Client, table admin.CopiedTable) error {
+func (o operator) copyTable(ctx context.Context, past *restore.Past, store *kv.Client, table admin.CopiedTable, without []string) error {
 	use, err := o.Erasures(ctx, table)
 	if err != nil {
 		return err
 	}
-	past.Edit = func(record []byte) ([]byte, error) { return agenttable.WithoutErased(record, use) }
-	var forms agenttable.FormSets
+	var stored, forms agenttable.FormSets
+	if len(use.Erasures) > 0 {
+		if _, err := past.EachRecord(ctx, table.From, stored.Add); err != nil {
+			return err
+		}
+	}
+	eraser, err := agenttable.NewCopyEraser(use, stored.Sets(), without)
+	if err != nil {
+		return err
+	}
+	past.Edit = eraser.Edit
 	records, err := past.EachRecord(ctx, table.From, forms.Add)
 	if err != nil || records == 0 {
 		return cmp.Or(err, fmt.Errorf("table %s had no records as of %v", table.From, past.At))
+	}
+	if err := eraser.CheckSources(); err != nil {
+		return err
 	}
 	err = past.RestoreTable(ctx, table.From, store, table.Name, func(ctx context.Context, _ string) (uint64, error) {
 		return o.BeginCopy(ctx, admin.TableCopy{CopiedTable: table, Holds: forms.Sets()})

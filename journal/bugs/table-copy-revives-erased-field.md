@@ -6,7 +6,9 @@
 - **Fix:** It also gets the erasures that its table has had since.
 - **Second fix:** `export` still showed the values, since nothing sweeps a table that no release declares. Now the command takes them out before it writes
   a record. To hide them in `export` was rejected, since they would stay in the store and its backups.
-- **Cost:** An erasure also takes the same path out of a copied record of an earlier schema. It cannot follow a value that a conversion gave another name.
-- **Test:** `TestACopyTakesTheLaterErasuresOfItsTable` and `TestACopyLeavesOutWhatItsTableHasErased`.
+- **Third fix:** A value that a conversion had renamed came back under its old name. A conversion is any code, so nothing can follow the value.
+  The command now refuses records of an earlier schema than an erasure's, until `--without` names the erased field's sources. It refuses a name that no record has.
+- **Cost:** An erasure also takes the same path out of a copied record of an earlier schema. A table that has erasures is read once more.
+- **Test:** `TestACopyTakesTheLaterErasuresOfItsTable`, `TestACopyFromBeforeAConversionNeedsTheSourcesOfAnErasedField` and `TestACopyLeavesOutWhatItsTableHasErased`.
 
 The latest fix's test failed without it, and passed 20 times under the race detector beside a CPU load.

@@ -38,3 +38,24 @@ func TestACopyLeavesOutWhatItsTableHasErased(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyFromBeforeAConversionNeedsTheSourcesOfAnErasedField(t *testing.T) {
+	type stay struct{ Guest, Remark string }
+	d := Declare("stays", reflect.TypeFor[stay](), Options{Private: true})
+	record := recordOf(d, schema.Use{}, &stay{"kept", "SECRET"})
+	live := schema.Catalog{Histories: map[string]schema.History{"stays": {Erasures: []schema.Erasure{{Stamp: 5, Number: 1, Path: "Note"}}}}}
+	use := live.ErasingCopy("stays", schema.History{Fields: map[uint64][]schema.Field{0: d.forms[0].Fields}})
+	holds := [][]schema.Form{{schema.Numbered(0)}}
+	if _, err := NewCopyEraser(use, holds, nil); err == nil {
+		t.Error("the copy needs no word on the conversion")
+	}
+	must.Have(NewCopyEraser(use, holds, []string{}))(t)
+	must.Have(NewCopyEraser(use, [][]schema.Form{{schema.Numbered(1)}}, nil))(t)
+	for source, exists := range map[string]bool{"Remark": true, "Remarks": false} {
+		eraser := must.Have(NewCopyEraser(use, holds, []string{source}))(t)
+		copied := must.Have(eraser.Edit(record))(t)
+		if err := eraser.CheckSources(); (err == nil) != exists || bytes.Contains(copied, []byte("SECRET")) == exists || !bytes.Contains(copied, []byte("kept")) {
+			t.Errorf("without %s, it is copied as %q, and the check gives %v", source, copied, err)
+		}
+	}
+}
