@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/store/archive"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/restore"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -145,4 +147,32 @@ func TestALeaderThatBeganFromACopyShipsTheLogOfTheOthers(t *testing.T) {
 	a.awaitShipped()
 	must.Pass(t, a.catalog().CheckGaps())
 	r.wantAsOf(a.tablesAt(r.committed[1], "rounds"), r.committed[1])
+}
+
+func TestOldDisksThatNeverServedCostARestoreNoWrites(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	s, old, later := c.addShard(1, "")[0], c.dir+"/old", c.dir+"/later"
+	a := c.startBackup(c.backupDirectory())
+	at := a.awaitShipped()
+	s.stop()
+	must.Pass(t, os.CopyFS(old, os.DirFS(s.config.Dir)))
+	s.start()
+	fill(t, c.store(), "later", 300)
+	a.awaitShipped()
+	swap := func(out, in string) {
+		s.stop()
+		must.Pass(t, os.Rename(s.config.Dir, out))
+		must.Pass(t, os.Rename(in, s.config.Dir))
+		s.start()
+	}
+	swap(later, old)
+	must.Pass(t, c.manager.Stop(t.Context(), 0))
+	must.Eventually(t, "the old disks have shipped their stop", func() bool {
+		a.progress(0)
+		return slices.ContainsFunc(a.catalog(), func(c *archive.Chain) bool { return c.End().State == archive.Stopped })
+	})
+	swap(old, later)
+	a.awaitShipped()
+	must.Pass(t, a.restoreInto(t.Context(), c, restore.Store{At: at, Replace: true}))
 }

@@ -12,3 +12,5 @@
 - **Test:** `TestACopyTakesTheLaterErasuresOfItsTable`, `TestACopyFromBeforeAConversionNeedsTheSourcesOfAnErasedField` and `TestACopyLeavesOutWhatItsTableHasErased`.
 
 The latest fix's test failed without it, and passed 20 times under the race detector beside a CPU load.
+
+The third fix was also tried on real processes, where the copy had 0 of 100 erased values with `--without`, and all 100 with an empty one, which is what the command did before.

@@ -13,7 +13,7 @@
 //	CHAIN/needs/INSTANT-SHARDS             the shards that have records from that instant on
 //	CHAIN/needs/generation-NUMBER-INSTANT  a generation that the shard had entered by that instant
 //
-// The other shards note a shard's removal, each as a chain that has only one empty segment.
+// The other shards note a shard's removal, each as a chain that has only one empty segment, and names their own.
 //
 // The names say which instants can be restored, so that takes only a listing. Two leaders of a shard may write
 // at once, for a moment. Both write committed entries, so their segments may overlap but never disagree.

@@ -23,6 +23,8 @@ type Chain struct {
 	needs   []need   // oldest first
 	entries []entry
 	sources []Source // oldest first
+	// witness is set if the chain only notes a removal. It names the chain in whose history that happened.
+	witness string
 	// until, unless it is 0, is the last instant at which the chain was in the catalog's history.
 	until    kv.Instant
 	disowned bool // as isMarked says
@@ -169,6 +171,7 @@ func (c *Chain) add(names []string) {
 			log = append(log, s)
 		case scans(name, baseForm, &b.Index, &b.Instant):
 			c.Bases = append(c.Bases, b)
+		case scans(name, witnessForm, &c.witness):
 		case scans(name, entryForm, &e.generation, &e.by):
 			c.entries = append(c.entries, e)
 		case scans(name, needForm, &n.from, &n.shards):

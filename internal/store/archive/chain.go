@@ -19,6 +19,7 @@ const (
 	segmentForm = "log/%020d-%d-%d-%s"
 	needForm    = "needs/%d-%s"
 	entryForm   = "needs/generation-%d-%d"
+	witnessForm = "witness-%s"
 	filesFolder = "/files/"
 )
 
@@ -90,7 +91,11 @@ func (c *Chain) retirement() string { return fmt.Sprint(c.Name, "/retired-", c.E
 // NoteRemoval records that a shard had left the store by an instant, as a chain of one segment with no entries.
 // The shard's own chain may never say so, since its servers may be stopped at once. The caller writes the chain own.
 func (a *Archive) NoteRemoval(ctx context.Context, own string, m *kv.Map, shard int, by kv.Instant) error {
-	return a.PutSegment(ctx, ChainName(kv.Settings{Map: m, Index: shard}, uint64(by), ClusterOf(own)), Segment{Instant: by, State: Vacant}, nil)
+	chain := ChainName(kv.Settings{Map: m, Index: shard}, uint64(by), ClusterOf(own))
+	if err := a.putPacked(ctx, chain+"/"+fmt.Sprintf(witnessForm, own), nil); err != nil {
+		return err
+	}
+	return a.PutSegment(ctx, chain, Segment{Instant: by, State: Vacant}, nil)
 }
 
 // SalvageLog is ReadLog for those segments that are not damaged.

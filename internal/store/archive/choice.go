@@ -108,8 +108,8 @@ func (all histories) openTo(own note, cluster uint64) []note {
 func (n note) describe(catalog Catalog) string {
 	var began kv.Instant
 	for _, c := range catalog {
-		if n.Writes(c.Name) && len(c.Bases) > 0 {
-			began = min(cmp.Or(began, c.Bases[0].Instant), c.Bases[0].Instant)
+		if n.Writes(c.Name) && len(c.sources) > 0 {
+			began = min(cmp.Or(began, c.sources[0].Base.Instant), c.sources[0].Base.Instant)
 		}
 	}
 	if began == 0 || catalog.Latest() == 0 {

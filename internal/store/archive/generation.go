@@ -51,6 +51,11 @@ func (c *Chain) entered(generation uint64) bool {
 	return slices.ContainsFunc(c.entries, func(e entry) bool { return e.generation >= generation })
 }
 
+// EndsIn reports whether a generation is the last that the chain's shard is known to have entered.
+func (c *Chain) EndsIn(generation uint64) bool {
+	return c.entered(generation) && !c.entered(generation+1)
+}
+
 // missed reports whether the chain's shard never entered a generation that had begun by an instant.
 func (c *Chain) missed(generation uint64, by kv.Instant) bool {
 	if len(c.entries) == 0 {

@@ -161,7 +161,7 @@ func (all histories) past(n note) []note {
 func (all histories) narrow(whole Catalog, n note) (catalog Catalog) {
 	past, contested := all.past(n), len(all.heads()) > 1
 	for _, c := range whole {
-		if anyHas(past, c.Name) || !c.disowned && !anyHas(all.notes, c.Name) {
+		if name := cmp.Or(c.witness, c.Name); anyHas(past, name) || !c.disowned && !anyHas(all.notes, name) {
 			catalog = append(catalog, new(*c))
 		}
 	}

@@ -269,3 +269,16 @@ func TestACopyThatWasMarkedBeforeHistoriesWereNotedStaysOut(t *testing.T) {
 	must.Pass(t, s.putPacked(t.Context(), marksFolder+"2-102-copy", nil))
 	s.wantFrom("", s, 30)
 }
+
+func TestShardsThatACopyAddsOrRemovesAreNoPartOfTheOriginal(t *testing.T) {
+	t.Parallel()
+	original := found(t, 2)
+	rehearsal := original.restoredAs(102)
+	rehearsal.shards, rehearsal.leaders = make([]kv.BackupProgress, 3), make([]Tenant, 3)
+	rehearsal.restore("").ship(4, 9)
+	must.Pass(t, rehearsal.NoteRemoval(t.Context(), rehearsal.shards[0].Chain, new(kv.Map), 1, 50))
+	original.ship(3, 7).log(original.shards[0].Chain, 7, 8, Serving)
+	if chosen := must.Have(original.choose(""))(t); chosen.Latest() != 70 || len(chosen.At(70)) != 2 {
+		t.Errorf("the original's history ends at %d, and has %v", chosen.Latest(), chosen.Windows())
+	}
+}
