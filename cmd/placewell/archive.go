@@ -88,6 +88,13 @@ func startBackupCommand() *cobra.Command {
 			return err
 		}
 		plan := kv.BackupPlan{Target: target, Retention: *retention, AtLeastAsBefore: !cmd.Flags().Changed("retention")}
+		if plan.AtLeastAsBefore {
+			last, err := opened.LastRetention(ctx)
+			if err != nil {
+				return fmt.Errorf("the target's last retention cannot be read, so give --retention: %w", err)
+			}
+			plan.Retention = max(plan.Retention, last)
+		}
 		if err := o.PlanBackup(ctx, plan); err != nil {
 			return err
 		}

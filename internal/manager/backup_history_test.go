@@ -22,3 +22,20 @@ func TestAContestedBackupIsAProblemAndGoesOnUnpruned(t *testing.T) {
 		b.equal(time.Since(chosen.Latest().Time()) < 5*time.Second, true)
 	})
 }
+
+func TestManagersThatAreRestoredTwiceDoNotShortenTheRetention(t *testing.T) {
+	simulateBackup(t, func(b *backedUp) {
+		b.startBackup(briefRetention)
+		goBack := b.saveManagers()
+		at := b.startBackup(time.Hour)
+		b.stopStore()
+		b.startStore(b.address)
+		goBack(false)
+		must(b.ResetShards(b.Context()))(b.T)
+		b.wantShipping(true)
+		goBack(false)
+		time.Sleep(8 * briefRetention)
+		b.equal(b.catalog().Restores(at), true)
+		b.equal(must(b.archive.LastRetention(b.Context()))(b.T), time.Hour)
+	})
+}

@@ -173,7 +173,7 @@ func (s *shipper) ship(ctx context.Context, settings kv.Settings, afterRound fun
 		next := time.Now().Add(shipEvery)
 		err := s.shipLog(ctx)
 		s.noteOutcome(ctx, &s.logFailed, err)
-		if errors.Is(err, errChainLost) || errors.Is(err, archive.ErrChainTaken) {
+		if errors.Is(err, errChainLost) || errors.Is(err, archive.ErrChainTaken) || errors.Is(err, archive.ErrEnteredLate) {
 			return
 		}
 		if failing && err == nil {
@@ -247,6 +247,9 @@ func (s *shipper) shipLog(ctx context.Context) error {
 	settings := in.Settings
 	if err == nil {
 		err = s.renew(ctx, noted.Chain)
+	}
+	if err == nil && s.last == (archive.Segment{}) {
+		err = s.archive.NoteOrder(ctx, s.plan)
 	}
 	if err == nil {
 		err = s.noteRemovals(ctx, settings.Map, end.Instant)

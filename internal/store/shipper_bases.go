@@ -134,10 +134,14 @@ func (s *shipper) prune(ctx context.Context) error {
 	if err := cmp.Or(proveLead(), s.checkClaim(ctx)); err != nil {
 		return err
 	}
+	ordered, err := s.archive.LastRetention(ctx)
+	if err != nil {
+		return err
+	}
 	// The listing comes before a proof, so it has no file of a base that a later leader is putting.
 	catalog, err := s.archive.Survey(ctx, settings)
 	if err = cmp.Or(err, proveLead()); err != nil {
 		return err
 	}
-	return s.archive.Prune(ctx, catalog, s.state().Chain, kv.InstantOf(s.inForce().Time().Add(-s.plan.Retention)))
+	return s.archive.Prune(ctx, catalog, s.state().Chain, kv.InstantOf(s.inForce().Time().Add(-max(s.plan.Retention, ordered))))
 }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
@@ -70,7 +71,8 @@ func (s *site) restore(name string) *site {
 
 func (s *site) renew(managersRun bool) {
 	topology := kv.Topology{Map: new(kv.Map)}
-	for _, p := range s.shards {
+	for i, p := range s.shards {
+		must.Pass(s.t, s.leaders[i].Enter(s.t.Context(), s.Archive, p.Chain))
 		topology.Map.Shards = append(topology.Map.Shards, []string{"server"})
 		topology.Shards = append(topology.Shards, kv.Inspection{Settings: kv.Settings{Map: topology.Map}, Backup: p})
 	}
@@ -280,5 +282,20 @@ func TestShardsThatACopyAddsOrRemovesAreNoPartOfTheOriginal(t *testing.T) {
 	original.ship(3, 7).log(original.shards[0].Chain, 7, 8, Serving)
 	if chosen := must.Have(original.choose(""))(t); chosen.Latest() != 70 || len(chosen.At(70)) != 2 {
 		t.Errorf("the original's history ends at %d, and has %v", chosen.Latest(), chosen.Windows())
+	}
+}
+
+func TestALeaderCanPruneATargetThatTakesNothing(t *testing.T) {
+	t.Parallel()
+	s, next := found(t, 1), Tenant{Term: 1}
+	chain := s.shards[0].Chain
+	s.place = faulty{directory(s.location), func(call, _ string) error { return map[string]error{"put": syscall.ENOSPC}[call] }}
+	must.Pass(t, next.Enter(t.Context(), s.Archive, chain))
+	if err := next.Renew(t.Context(), s.Archive, chain, &s.logged, 0); !errors.Is(err, syscall.ENOSPC) || !next.MayPrune() {
+		t.Errorf("the renewal gave %v; it may prune: %v", err, next.MayPrune())
+	}
+	s.place = directory(s.location)
+	if err := next.Renew(t.Context(), s.Archive, chain, &s.logged, 0); !errors.Is(err, ErrEnteredLate) {
+		t.Errorf("once there was room, the renewal gave %v", err)
 	}
 }

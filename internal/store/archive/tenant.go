@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,9 @@ const (
 
 // ErrChainTaken means that a leader of the same term, or a later one, writes the chain. If the caller still leads, that one leads a copy of its shard.
 var ErrChainTaken = errors.New("another copy of the shard has written to its part of the backup")
+
+// ErrEnteredLate means that the chain's end must be checked again, since the target did not have the tenant as its writer until now.
+var ErrEnteredLate = errors.New("the shard is checking its part of the backup again")
 
 // A Tenant is one shard leader's standing in a target. Only its reports may be called beside Renew.
 type Tenant struct {
@@ -42,9 +46,7 @@ func (t *Tenant) Contested() bool { return t.contested.Load() }
 
 // Enter makes the tenant a chain's writer, or fails with ErrChainTaken.
 func (t *Tenant) Enter(ctx context.Context, a *Archive, chain string) error {
-	if err := a.putPacked(ctx, fmt.Sprintf(writerForm, t.Term, t.Process, chain), nil); err != nil {
-		return err
-	}
+	_ = a.putPacked(ctx, t.signature(chain), nil) // A full target must still be pruned, so it is Renew that insists.
 	objects, err := a.list(ctx, historiesFolder, "")
 	if err != nil {
 		return err
@@ -54,6 +56,10 @@ func (t *Tenant) Enter(ctx context.Context, a *Archive, chain string) error {
 		_ = a.remove(ctx, name) // It only lengthens the listings.
 	}
 	return err
+}
+
+func (t *Tenant) signature(chain string) string {
+	return fmt.Sprintf(writerForm, t.Term, t.Process, chain)
 }
 
 func (t *Tenant) earlierWriters(objects []string, chain string) (earlier []string, _ error) {
@@ -90,6 +96,9 @@ func (t *Tenant) Renew(ctx context.Context, a *Archive, chain string, history *k
 	heads := all.heads()
 	t.contested.Store(len(heads) > 1)
 	t.mayPrune.Store(len(all.notes) == 0 || len(heads) == 1 && heads[0].Writes(chain))
+	if !slices.Contains(all.objects, t.signature(chain)) {
+		return cmp.Or(a.putPacked(ctx, t.signature(chain), nil), ErrEnteredLate)
+	}
 	if history == nil || !history.Writes(chain) {
 		t.noted.Store(history == nil)
 		return nil

@@ -43,19 +43,21 @@ func (r *Store) checkLoss(catalog archive.Catalog, at kv.Instant, willClose func
 	return nil
 }
 
-// accountsFor reports whether the store knows all that followed a chain's stop. Either a shard still has its log,
-// or that shard serves from other disks in the same generation, which to resume the chain's would have ended.
-func accountsFor(topology *kv.Topology, c *archive.Chain) bool {
+// accountsFor reports whether the store knows all that followed a chain's stop. Either a shard still has its log, or that shard
+// has returned to the disks of an earlier chain, and serves in the generation which to resume the stopped one would have ended.
+func accountsFor(topology *kv.Topology, catalog archive.Catalog, c *archive.Chain) bool {
 	return slices.ContainsFunc(topology.Shards, func(in kv.Inspection) bool {
-		return in.Backup.Chain == c.Name ||
-			in.Serves() && in.Settings.Map.Store() == c.Store && in.Settings.Index == c.Shard && c.EndsIn(in.Settings.Generation)
+		earlier := func(own *archive.Chain) bool {
+			return own.Name == in.Backup.Chain && own.Store == c.Store && own.Shard == c.Shard && len(own.Runs) > 0 && own.Runs[0][0].Instant <= c.End().Instant
+		}
+		return in.Backup.Chain == c.Name || in.Serves() && c.EndsIn(in.Settings.Generation) && slices.ContainsFunc(catalog, earlier)
 	})
 }
 
 // checkStops fails if a chain ends with a stop, and nothing shows that its shard was not resumed afterwards.
 func checkStops(catalog archive.Catalog, at kv.Instant, topology *kv.Topology) error {
 	for _, c := range catalog {
-		if end := c.End(); end.State == archive.Stopped && end.Instant >= at && !c.Retired() && !accountsFor(topology, c) {
+		if end := c.End(); end.State == archive.Stopped && end.Instant >= at && !c.Retired() && !accountsFor(topology, catalog, c) {
 			return fmt.Errorf("shard %d may have served again after its backup ended at %v, and %w", c.Shard+1, end.Instant, ErrLoss)
 		}
 	}

@@ -115,7 +115,7 @@ func (r *Store) Run(ctx context.Context) (err error) {
 		return err
 	}
 	for _, c := range catalog {
-		if c.End().State == archive.Stopped && accountsFor(topology, c) {
+		if c.End().State == archive.Stopped && accountsFor(topology, catalog, c) {
 			_ = r.From.Retire(ctx, c) // A target that is full must not stop a restore. A later one then needs AcceptLoss.
 		}
 	}

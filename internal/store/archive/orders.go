@@ -1,0 +1,33 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// The managers and the store may both go back to before an order, so the target keeps each order's retention too.
+const (
+	ordersFolder = "orders/"
+	orderForm    = ordersFolder + "%d-%d"
+)
+
+// NoteOrder records a plan's date and retention.
+func (a *Archive) NoteOrder(ctx context.Context, plan kv.BackupPlan) error {
+	return a.putPacked(ctx, fmt.Sprintf(orderForm, plan.Given, plan.Retention), nil)
+}
+
+// LastRetention returns that of the latest order which a shard has carried out here, or 0.
+func (a *Archive) LastRetention(ctx context.Context) (time.Duration, error) {
+	names, err := a.list(ctx, ordersFolder, "")
+	var last kv.BackupPlan
+	for _, name := range names {
+		var order kv.BackupPlan
+		if scans(name, orderForm, &order.Given, &order.Retention) && order.Given > last.Given {
+			last = order
+		}
+	}
+	return last.Retention, err
+}
