@@ -42,6 +42,7 @@ var (
 	storeDeeds = map[uint16]string{
 		uint16(kv.OpAwait): "", uint16(kv.OpDescribe): "", uint16(kv.OpSubscribe): "", uint16(kv.OpInspect): "", uint16(kv.OpUsage): "",
 		uint16(kv.OpHeat): "", uint16(kv.OpWallClock): "", uint16(kv.OpLastCommit): "", uint16(kv.OpSpaces): "",
+		uint16(kv.OpSeen): "", uint16(kv.OpRecall): "",
 
 		kv.OpGet: "read records", kv.OpSwap: "write records", kv.OpSwapRelayed: "write records", kv.OpPost: "write records",
 		kv.OpTend:              "write records",
