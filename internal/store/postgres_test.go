@@ -143,9 +143,15 @@ func TestPostgresCancelledWaitIsNotSuccess(t *testing.T) {
 	var won bool
 	wrote, read := make(chan error, 1), make(chan kv.Record, 1)
 	go func() {
-		var err error
-		written, won, err = s.Swap(t.Context(), kv.Write{Key: key, Value: value})
-		wrote <- err
+		// The failover may outlast the client's patience. A write that it has then given up may have been applied.
+		for w := (kv.Write{Key: key, Value: value}); ; w.Always = true {
+			began := time.Now()
+			var err error
+			if written, won, err = s.Swap(t.Context(), w); err == nil || time.Since(began) < kv.RetryTimeout {
+				wrote <- err
+				return
+			}
+		}
 	}()
 	const cancelWaits = "SELECT count(pg_cancel_backend(pid)) > 0 FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
 	must.Pass(t, primary.Await(
