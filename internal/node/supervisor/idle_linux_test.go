@@ -66,12 +66,11 @@ func TestAVersionIsInTheIdleClassOnlyWhileItCanWait(t *testing.T) {
 	t.Log("the lease tells of the cut before the orders do")
 	f.SetRights(lease.Rights{Newer: lease.Window{Version: 2}, Standby: 1})
 	awaitClass(2, unix.SCHED_NORMAL)
-	awaitClass(1, unix.SCHED_IDLE)
-
-	t.Log("a rollback wakes the standby")
-	blue.Wake = 3
-	f.order(blue, green)
-	awaitClass(1, unix.SCHED_NORMAL)
+	f.change(func() {
+		if len(f.background().patient) > 0 {
+			t.Error("the version that closes may be starved, though its writes have deadlines")
+		}
+	})
 }
 
 func TestADaemonLeavesTheIdleClassWithTheProcessThatStartedIt(t *testing.T) {

@@ -12,9 +12,10 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 )
 
-// A module's open and Close are the user's code, and cannot be paced from inside. So the node
-// charges the CPU of a version that is starting or leaving to its budget, and stops those
-// processes with a signal while the budget rests.
+// The node charges the CPU of a version that is starting or leaving to its budget. A module's open is the user's code, and cannot
+// be paced from inside, so the node stops a starting process with a signal while the budget rests.
+//
+// Invariant: a process that may write is neither stopped nor starved, since its lease and its writes run by the clock.
 const (
 	// slice is how long they run once they are continued.
 	slice = 3 * time.Millisecond
@@ -24,8 +25,7 @@ const (
 	// watchEvery is how often processes are charged otherwise.
 	watchEvery = 100 * time.Millisecond
 	// Even with no budget, a starting process gets a slice after startingStop, so that it keeps its
-	// connections. One that is leaving has deadlines to close its modules by. It gets a slice
-	// after leavingStop, and is left alone after leavingTime.
+	// connections. One that is leaving may free another step of memory after leavingStop, and all of it after leavingTime.
 	startingStop, leavingStop, leavingTime = time.Second, 150 * time.Millisecond, 30 * time.Second
 )
 
@@ -78,10 +78,10 @@ func (s *Supervisor) background() background {
 				continue
 			}
 			b.all = append(b.all, sl.process)
-			if leaving || !sl.ready() {
+			if !leaving && !sl.ready() {
 				b.stoppable = append(b.stoppable, sl.process)
 			}
-			if leaving || s.awaitsCut(v) {
+			if !leaving && s.awaitsCut(v) {
 				b.patient = append(b.patient, sl.process)
 			}
 			if leaving {

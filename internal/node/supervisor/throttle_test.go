@@ -15,7 +15,7 @@ func overloaded() *budget.Budget {
 	return budget.New(1, 1, func() budget.Sample { return budget.Sample{Held: true} })
 }
 
-func TestOnlyAVersionThatServesNobodyIsStopped(t *testing.T) {
+func TestOnlyAVersionThatCannotYetWriteIsStopped(t *testing.T) {
 	f := newFixture(t)
 	expect := func(when string, charged, stoppable int) {
 		t.Helper()
@@ -40,7 +40,7 @@ func TestOnlyAVersionThatServesNobodyIsStopped(t *testing.T) {
 	f.order(blue, green)
 	expect("green has been cut to", 0, 0)
 	f.SetRights(lease.Rights{Newer: lease.Window{Version: 2}, Standby: 1})
-	expect("blue becomes a standby", 1, 1)
+	expect("blue becomes a standby, and may write as it closes", 1, 0)
 	f.change(func() { f.versions[1].grace = retiredGrace })
 	expect("another version waits for blue's memory", 0, 0)
 	f.change(func() { f.versions[1].grace = 0 })
