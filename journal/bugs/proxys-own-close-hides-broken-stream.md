@@ -10,6 +10,10 @@
 ## What is open
 
 An nginx worker that is leaving says `close` to each request whose head it has yet to send, and we found no setting against that.
-The flaw is Node's, which ignores the missing last chunk.
+The flaw is Node's, which ignores the missing last chunk. Against a bare socket that sends those bytes, Node 20.20, 22.22 and 24.16 took the body for whole, and 26.10 reported the break.
+
+A second attempt read Node's parser. After `close`, it takes an end and a reset alike for the body's end, and fails only on a malformed chunk or after its own timeout. nginx writes the chunks
+itself, and a dead gateway writes nothing, so no byte of ours can reach that parser. Nor did we find a way for the file to refuse such a stream, since no variable says that a worker is leaving before its head has gone.
+Holding streams back until they are whole would end server-sent events, and passing TCP through would lose the client's address and the resending of refusals.
 
 Test: `TestAnNginxThatIsLeavingAnnouncesNoCloseWithAStream`, as an expected failure.
