@@ -141,7 +141,7 @@ func RefuseCaller(own pki.Cluster) error {
 	return fmt.Errorf("the server belongs to %w, whose managers are %s", ErrOtherCluster, strings.Join(own.Managers, ","))
 }
 
-// Hear is called when a leading manager speaks to the server. If it returns nil, the server belongs to that manager's cluster.
+// Hear is called when a leading manager speaks to the server. If it returns nil, the server belongs to that manager's cluster, or to none yet.
 func (h *Home) Hear(theirs pki.Cluster) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -165,7 +165,10 @@ func (h *Home) hear(theirs pki.Cluster) error {
 		h.tie.Rivals = union(h.tie.Rivals, h.challengers...)
 	}
 	h.heard, h.challengers = time.Now(), nil
-	h.join(theirs)
+	// Managers that a server of v0.7.0 remembered may be a rehearsal's, so it does not join them for a poll.
+	if h.tie.ID != 0 || shared(h.Listed(), theirs.Managers) > 0 {
+		h.join(theirs)
+	}
 	return nil
 }
 

@@ -57,6 +57,8 @@ type Order struct {
 	Cluster pki.Cluster `cbor:",omitzero"`
 	// Managers lists the members of their group, and then their spares.
 	Managers []string
+	// Seated means that the server is a member of one of the cluster's groups.
+	Seated bool `cbor:",omitempty"`
 	// Replaced means that another server has the seat that this one's disk remembers.
 	Replaced bool
 	Vacate   *Vacate
@@ -178,9 +180,19 @@ func (a *Agent) accept(order Order) error {
 		if err := a.home.Hear(order.Cluster); err != nil {
 			return err
 		}
+		if order.Seated {
+			a.settle(order)
+		}
 	}
 	a.obey(order)
 	return nil
+}
+
+// settle has a server that is in no cluster join that of an order.
+func (a *Agent) settle(order Order) {
+	if order.Leader != "" && a.home.Tie().ID == 0 {
+		_ = a.home.Meet(order.Cluster, true) // It refuses only if the server has just joined another.
+	}
 }
 
 func (a *Agent) obey(order Order) {
@@ -219,6 +231,9 @@ func (a *Agent) hello(ctx context.Context) Order {
 			if order.Referral != "" && !slices.Contains(managers, order.Referral) {
 				order, _ = a.greet(ctx, order.Referral, report)
 			}
+			if a.home != nil && slices.Contains(a.home.Listed(), address) {
+				a.settle(order)
+			}
 			answers <- order
 		}()
 	}
@@ -226,9 +241,6 @@ func (a *Agent) hello(ctx context.Context) Order {
 		order := <-answers
 		if order.Leader == "" {
 			continue
-		}
-		if a.home != nil && a.home.Tie().ID == 0 {
-			_ = a.home.Meet(order.Cluster, true) // A server that has no cluster refuses none that it has asked.
 		}
 		err := a.accept(order)
 		if err == nil {
