@@ -72,6 +72,7 @@ func (h *healer) step() {
 	plain := h.order(last.view)
 	view := h.look(h.directory.poll(h.ctx, h.known, func(address string) presence.Order {
 		order := plain
+		order.Seated = last.view.GroupOf(address) != ""
 		if from, vacate := last.vacate[address]; vacate {
 			order.Vacate = &presence.Vacate{Lineage: from.ID, Before: from.Applied}
 		}
