@@ -20,7 +20,14 @@ The managers or the target could pass the time on, but a shard may be cut off fr
 
 **Test.** `TestShardsDateCommitsByTheClockThatIsFurthestAhead`. `TestShardsThatAreCutApartOrderTheirCommits` is an expected failure.
 
-**A fix left to try.** A model that reviewed this argument refuted it on paper. Every write comes from a node that holds a lease, so the lease could carry the managers'
-time, and each write could carry that to its shard. It has not been built.
+**A rule that was weighed, and not built.** A model that reviewed this argument noted that every write comes from a node with a lease. The lease could carry the managers'
+time, and each write could carry that to its shard. On paper, that has three faults:
+
+- A's clock may be the one that is ahead of the managers'. So no shard could date by its own clock, and the managers' would be the only one.
+- When that clock is set forward, or a manager with a faster one takes the lead, some nodes have the old time for up to a lease. Every write in the fleet would wait those 12 s, where shards now wait 3.
+- Nodes count on from their last grant, on clocks that may differ by a fifth. Two requests through two nodes can still get their instants in the wrong order, by up to 2 s.
+
+**A fix left to try.** A shard that hears neither every other shard nor the managers could refuse writes, while the managers pass on and log each shard's time.
+That would cost availability in a double cut. It has not been built.
 
 The new tests passed 20 times under the race detector on busy cores.

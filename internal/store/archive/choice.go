@@ -60,7 +60,7 @@ func (a *Archive) choose(ctx context.Context, shards string, choice Choice) (non
 	}
 	offered := slices.Concat(all.openTo(note{}, 0), all.heads(), fitting)
 	for _, n := range distinct(offered) {
-		chosen.Choices = append(chosen.Choices, n.describe(all.narrow(whole, n)))
+		chosen.Choices = append(chosen.Choices, n.describe(all.narrow(whole, n))+all.forkFrom(n))
 	}
 	n, found := named(offered, choice.Name)
 	var doubt error
@@ -116,4 +116,16 @@ func (n note) describe(catalog Catalog) string {
 		return fmt.Sprintf("history %s: the target has no whole copy of its last shards", n.name)
 	}
 	return fmt.Sprintf("history %s: its last shards were backed up from %v to %v", n.name, began, catalog.Latest())
+}
+
+// forkFrom warns that the end of a history may be a clone's, although it began as the original's.
+func (all histories) forkFrom(n note) string {
+	for _, other := range all.heads() {
+		for _, chain := range n.Chains {
+			if at := other.Left(chain).Forked; at != 0 {
+				return fmt.Sprintf("; it is the same as %s up to %v", other.name, at)
+			}
+		}
+	}
+	return ""
 }

@@ -3,9 +3,11 @@ package archive
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -184,8 +186,8 @@ func TestASnapshotThatShipsFirstIsNoPartOfTheOriginalsHistory(t *testing.T) {
 	clone.ship(7, 9)
 	wantContested(true, original, clone)
 	original.wantFrom("", original, 80)
-	if chosen := must.Have(original.choose(""))(t); chosen.Restores(50) || !chosen.Restores(30) {
-		t.Errorf("the original's history has %v", chosen.Windows())
+	if chosen := must.Have(original.choose(""))(t); chosen.Restores(50) || !chosen.Restores(30) || !strings.Contains(fmt.Sprint(chosen.Choices), "same as "+original.name()) {
+		t.Errorf("the original's history has %v, among %q", chosen.Windows(), chosen.Choices)
 	}
 }
 
