@@ -52,11 +52,11 @@ func SameSince(number uint64) IndexOption {
 	return func(o *table.IndexOptions) { o.SameSince = &number }
 }
 
-// StableMethods says that the marshalling methods of the index's fields read and write each value as they did in the last build.
-// Without it, each deploy fills the index again if a field has such methods, other than a time or a well-known UUID type.
-// Leave it out of a build that changes them.
-func StableMethods() IndexOption {
-	return func(o *table.IndexOptions) { o.StableMethods = true }
+// StableMethods says that the marshalling methods of the index's fields read and write each value alike in all builds that
+// give the same edition. Begin with 0, and give a new edition whenever they change. Without it, each deploy fills the index
+// again if a field has such methods, other than a time or a well-known identifier.
+func StableMethods(edition uint64) IndexOption {
+	return func(o *table.IndexOptions) { o.Methods = &edition }
 }
 
 // List returns a page of up to limit records of a group, and the cursor of the next page. The first page

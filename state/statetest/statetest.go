@@ -107,7 +107,6 @@ func (s *Store) Expire(table string) { s.next.Expire = append(s.next.Expire, tab
 // consent takes a deploy of the very tables that an earlier version had for a rollback.
 func (s *Store) consent(tables []Table) schema.Consent {
 	consent := s.next
-	consent.Origin = uint64(s.origin(tables))
 	consent.Rollback = len(s.versions) > 0 && s.origin(tables) < s.origin(s.versions[len(s.versions)-1].tables)
 	return consent
 }

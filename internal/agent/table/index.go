@@ -29,8 +29,8 @@ type IndexOptions struct {
 	Order []Ordering
 	// SameSince, if set, takes the place of the table's Number in the definition.
 	SameSince *uint64
-	// StableMethods vouches for what no sample can show of the fields' marshalling methods.
-	StableMethods bool
+	// Methods, if set, is the edition of the fields' marshalling methods. Builds that give the same one share entries.
+	Methods *uint64
 }
 
 // An Ordering is one field by which a group is sorted.
@@ -113,6 +113,9 @@ func (x *Index) define() (err error) {
 			x.name += " descending"
 		}
 	}
+	if dependsOnBuild && options.Methods != nil && *options.Methods > 0 {
+		x.name += fmt.Sprintf(" with methods %d", *options.Methods)
+	}
 	number := own.Number
 	if options.SameSince != nil {
 		number = *options.SameSince
@@ -130,11 +133,8 @@ func (x *Index) define() (err error) {
 	default:
 		d.indexes, d.schema.Indexes = append(d.indexes, x), slices.Insert(d.schema.Indexes, place, x.name)
 	}
-	if listed := &d.schema.Refilled; dependsOnBuild {
-		if options.StableMethods {
-			listed = &d.schema.Vouched
-		}
-		*listed = slices.Compact(slices.Sorted(slices.Values(append(*listed, x.name))))
+	if dependsOnBuild && options.Methods == nil {
+		d.schema.Refilled = slices.Compact(slices.Sorted(slices.Values(append(d.schema.Refilled, x.name))))
 	}
 	return nil
 }

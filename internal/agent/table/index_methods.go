@@ -11,7 +11,7 @@ import (
 )
 
 // Entries outlive the build that wrote them, and no sample shows what a type's marshalling methods do with other values, or in another
-// build. So such a type is grouped by the bytes that it writes, and each build fills its index unless the program vouches for the methods.
+// build. So such a type is grouped by the bytes that it writes, and each build fills its index unless the program numbers the methods.
 
 // identifierTypes marshal as their own bytes in every release, since their formats say so. Indexes take them for plain arrays.
 var identifierTypes = []string{

@@ -162,7 +162,7 @@ func (s *stage) UnmarshalBinary(data []byte) error {
 
 func TestAnIndexIsFilledAgainOnceAStringMayBeRespelled(t *testing.T) {
 	h := &harbour{t: t, store: memory.New()}
-	stable := []state.IndexOption{state.StableMethods()}
+	stable := []state.IndexOption{state.StableMethods(0)}
 	for i, build := range []struct {
 		writes   string
 		options  []state.IndexOption
@@ -224,23 +224,22 @@ func TestAStringThatRespellsOneValueCanGroup(t *testing.T) {
 	}
 }
 
-func TestARollbackPastAChangeOfMethodsFillsTheIndexAgain(t *testing.T) {
-	for _, changed := range []bool{false, true} {
-		store := statetest.NewStore(t)
-		first := statetest.NewTable[cargo[reason]]("held")
-		byReason := state.NewIndex[reason](first, "Value", state.StableMethods())
-		store.Deploy(first)
-		if changed {
-			second, _ := indexedBy[reason]()
-			store.Deploy(second)
+func TestOnlyBuildsWithOneEditionOfTheMethodsShareAnIndex(t *testing.T) {
+	store := statetest.NewStore(t)
+	editions := []uint64{0, 0, 1, 1}
+	builds, indexes := make([]*state.Table[cargo[reason]], len(editions)), make([]*state.Index[reason, cargo[reason]], len(editions))
+	for i, edition := range editions {
+		builds[i] = statetest.NewTable[cargo[reason]]("held")
+		indexes[i] = state.NewIndex[reason](builds[i], "Value", state.StableMethods(edition))
+	}
+	last := 0
+	for _, i := range []int{0, 1, 2, 1, 3, 2, 0} {
+		_, _, err := indexes[i].List(store.Deploy(builds[i]).Context(), "late", "", 1)
+		if errors.Is(err, state.ErrIndexIncomplete) != (editions[i] != editions[last]) {
+			t.Errorf("build %d after build %d: %v", i, last, err)
 		}
-		third := statetest.NewTable[cargo[reason]]("held")
-		state.NewIndex[reason](third, "Value", state.StableMethods())
-		store.Deploy(third)
 		store.Settle()
-		if _, _, err := byReason.List(store.Deploy(first).Context(), "late", "", 1); errors.Is(err, state.ErrIndexIncomplete) != changed {
-			t.Errorf("after a rollback past a change (%t): %v", changed, err)
-		}
+		last = i
 	}
 }
 
@@ -300,24 +299,5 @@ func expectRespelled[T any](t *testing.T, value T) {
 	described := must.Have(table.Describe([]table.Any{held}))(t)[0]
 	if described.Indexes[0] == `"Value" in schema 0` || len(described.Refilled) == 0 {
 		t.Errorf("an index by a %T would use the entries of v0.7.0, or of other methods: %+v", value, described.Indexes)
-	}
-}
-
-func TestARollbackKeepsOnlyAnIndexThatItsBuildHasKept(t *testing.T) {
-	store := statetest.NewStore(t)
-	var builds [3]*state.Table[cargo[reason]]
-	var indexes [3]*state.Index[reason, cargo[reason]]
-	for i := range builds {
-		builds[i] = statetest.NewTable[cargo[reason]]("held")
-		indexes[i] = state.NewIndex[reason](builds[i], "Value", state.StableMethods())
-	}
-	without := statetest.NewTable[cargo[reason]]("held")
-	for _, build := range []statetest.Table{builds[0], without, builds[1], builds[2]} {
-		store.Deploy(build)
-	}
-	store.Settle()
-	expectListed(store.Deploy(builds[1]).Context(), t, indexes[1], "late", 0)
-	if _, _, err := indexes[0].List(store.Deploy(builds[0]).Context(), "late", "", 1); !errors.Is(err, state.ErrIndexIncomplete) {
-		t.Errorf("past a build that lacked the index, and may have changed the methods: %v", err)
 	}
 }

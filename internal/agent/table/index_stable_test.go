@@ -13,7 +13,7 @@ func TestAnIndexOfAStableEnumIsNotFilledAgain(t *testing.T) {
 	renumber(t, "open", "settled")
 	for range 2 {
 		held := statetest.NewTable[cargo[status]]("held")
-		byStatus := state.NewIndex[status](held, "Value", state.StableMethods())
+		byStatus := state.NewIndex[status](held, "Value", state.StableMethods(0))
 		expectListed(h.deploy(held), t, byStatus, 1, 0)
 	}
 }

@@ -26,8 +26,6 @@ type Consent struct {
 	Breaking bool
 	// Rollback is set if the build has served before, and so may see the fields that it had.
 	Rollback bool
-	// Origin is the first version that ran the build.
-	Origin uint64
 	// Erase names removed fields to forget, and Revive those whose old values are wanted back.
 	Erase, Revive []FieldName
 	// Expire names the tables whose records may be deleted sooner than before.

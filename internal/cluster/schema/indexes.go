@@ -25,10 +25,8 @@ type Epoch struct {
 	Stamp uint64
 	// Empty is set if it began with the table, and so needs no filling.
 	Empty bool `cbor:",omitempty"`
-	// Single is set if it is for one version, whose marshalling methods may be like no other's.
+	// Single is set if it is for one version, which has the index in Table.Refilled.
 	Single bool `cbor:",omitempty"`
-	// VouchedSince is the version that began it, if that has the index in Table.Vouched. Nobody has vouched for an earlier build.
-	VouchedSince uint64 `cbor:",omitempty"`
 }
 
 // An IndexEpoch is one epoch of one index.
@@ -48,12 +46,9 @@ func (c *Catalog) epochs(version uint64, t Table, consent Consent) (epochs map[s
 	h, known := c.Histories[t.Name]
 	for _, index := range t.Indexes {
 		epoch, goesOn := h.Indexes[index]
-		single := slices.Contains(t.Refilled, index) || consent.Rollback && consent.Origin < epoch.VouchedSince
+		single := slices.Contains(t.Refilled, index)
 		if !goesOn || single || epoch.Single || c.convertsBelow(t, numberOfIndex(index)) {
 			epoch = Epoch{Stamp: version + uint64(max(consent.At.UnixMicro(), 0)), Empty: !known && len(c.Held[t.Name]) == 0, Single: single}
-			if slices.Contains(t.Vouched, index) {
-				epoch.VouchedSince = version
-			}
 		}
 		put(&epochs, index, epoch)
 	}

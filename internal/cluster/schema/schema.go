@@ -62,9 +62,8 @@ type Table struct {
 	KeepFor time.Duration `cbor:",omitempty" json:",omitempty"`
 	// Indexes has the definition of each, sorted.
 	Indexes []string `cbor:",omitempty" json:",omitempty"`
-	// Refilled and Vouched have those of the Indexes whose entries depend on this build's marshalling methods, sorted.
-	// For those in Vouched, the program says that the last build's methods were the same.
-	Refilled, Vouched []string `cbor:",omitempty" json:",omitempty"`
+	// Refilled has those of the Indexes whose entries depend on this build's marshalling methods, sorted.
+	Refilled []string `cbor:",omitempty" json:",omitempty"`
 	// ErasesCarried says that its library follows Use.Nestings, which that of v0.7.0 does not.
 	ErasesCarried bool `cbor:",omitempty" json:",omitempty"`
 }
@@ -95,7 +94,7 @@ func (p Policy) Equal(other Policy) bool { return reflect.DeepEqual(p, other) }
 func (t Table) Equal(other Table) bool {
 	same := func(a, b Form) bool { return a.ID == b.ID && slices.Equal(a.Fields, b.Fields) }
 	return t.Name == other.Name && t.Writable == other.Writable && slices.EqualFunc(t.Forms, other.Forms, same) &&
-		slices.Equal(t.Indexes, other.Indexes) && slices.Equal(t.Refilled, other.Refilled) && slices.Equal(t.Vouched, other.Vouched)
+		slices.Equal(t.Indexes, other.Indexes) && slices.Equal(t.Refilled, other.Refilled)
 }
 
 // Hashed reports whether t was declared by a build of v0.6.0 or older.

@@ -88,10 +88,7 @@ type Request struct {
 // consent takes the build that starts again after a restore for a rollback, so that it removes no field.
 func (s *State) consent(r Request, wall time.Time) schema.Consent {
 	again := s.Restored && r.Build.Origin != 0 && r.Build.Origin == s.Serving.Build.Origin
-	return schema.Consent{
-		Breaking: r.AllowBreaking, Rollback: r.Rollback || again, Origin: s.BuildOf(r).Origin,
-		Erase: r.Erase, Revive: r.Revive, Expire: r.Expire, At: wall,
-	}
+	return schema.Consent{Breaking: r.AllowBreaking, Rollback: r.Rollback || again, Erase: r.Erase, Revive: r.Revive, Expire: r.Expire, At: wall}
 }
 
 // IsUrgent reports whether the active rollout must not wait for room. Nothing serves before the first cut, or after a
