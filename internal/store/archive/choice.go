@@ -95,7 +95,9 @@ func (a *Archive) choose(ctx context.Context, shards string, choice Choice) (non
 // Those that logged it themselves mean that one, unless the target shows that their log may be old. Restored managers
 // cannot tell a later line that took their cluster's place from one that only rehearsed that.
 func (all histories) openTo(own note, cluster uint64) []note {
-	open := all.last(func(later, earlier note) bool { return later.Line == earlier.Line || own.knows(later) })
+	open := all.last(func(later, earlier note) bool {
+		return later.Line == earlier.Line || own.knows(later) || later.Line == own.Line && own.knows(earlier)
+	})
 	if _, noted := named(all.notes, own.name); !noted || own.Cluster != cluster {
 		return open
 	}

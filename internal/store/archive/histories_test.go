@@ -301,3 +301,11 @@ func TestALeaderCanPruneATargetThatTakesNothing(t *testing.T) {
 		t.Errorf("once there was room, the renewal gave %v", err)
 	}
 }
+
+func TestManagersThatLearntTheirChainsAnewAreAskedForNoName(t *testing.T) {
+	t.Parallel()
+	s := found(t, 1).restoredAs(102)
+	s.logged = kv.BackupHistory{}
+	again := s.ship(3, 4).restoredAs(103)
+	again.wantFrom("", s.restore("").ship(5, 6), 60)
+}
