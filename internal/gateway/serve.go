@@ -30,6 +30,11 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		q.local = addr.AddrPort()
 	}
 	q.serve()
+	if q.bodyStreamed && !q.bodyEnded && r.ProtoMajor == 1 && q.match.entry != nil && q.outcome == done && q.status < http.StatusBadRequest {
+		// If its upload breaks, a browser ignores a success and sends the request again.
+		(*client)(q).closeAfterResponse()
+		express.Linger(r, q.match.entry.Timeout)
+	}
 	q.free()
 }
 

@@ -63,7 +63,8 @@ type handover struct {
 	taken context.Context
 	take  context.CancelFunc
 	// closed may be called more than once.
-	closed func()
+	closed      func()
+	lingerUntil time.Time
 }
 
 // secureHandover is how net/http learns that a handover has TLS.
@@ -100,6 +101,7 @@ func (h *handover) Close() error {
 
 // CloseWrite lets net/http close gently, so that a client gets its last response.
 func (h *handover) CloseWrite() error {
+	defer h.linger()
 	if half, ok := h.Conn.(interface{ CloseWrite() error }); ok {
 		return half.CloseWrite()
 	}

@@ -1,0 +1,41 @@
+package gateway
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// A browser sends its request again if the upload breaks, unless the answer is an error.
+func TestASuccessLetsItsUploadEnd(t *testing.T) {
+	for status, whole := range map[int]bool{http.StatusOK: true, http.StatusForbidden: false} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) })
+			near, far := net.Pipe()
+			r.serveLane(far)
+			const pieces = 8
+			piece, sent := make([]byte, 1<<20), make(chan error, 1)
+			go func() {
+				_, err := fmt.Fprintf(near, "POST /only HTTP/1.1\r\nHost: h\r\nContent-Length: %d\r\n\r\n", pieces*len(piece))
+				for i := 0; i < pieces && err == nil; i++ {
+					time.Sleep(100 * time.Millisecond)
+					_, err = near.Write(piece)
+				}
+				sent <- err
+			}()
+			laneClient{near, bufio.NewReader(near)}.receive()
+			if err := <-sent; (err == nil) != whole {
+				t.Errorf("after a %d, the upload ended with %v", status, err)
+			}
+			if rest, err := io.ReadAll(near); len(rest) > 0 || err != nil {
+				t.Errorf("the connection went on with %q, %v", rest, err)
+			}
+			r.expectRuns(1)
+		})
+	}
+}
