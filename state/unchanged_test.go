@@ -35,28 +35,30 @@ func TestAnUpdateThatChangesNothingAbortsNoReaderAfterADeploy(t *testing.T) {
 	type account struct {
 		Note  string
 		Cents int
-		Port  portCode
-		Lines []struct{ A int }
+		Limit struct{ Old, New int }
 	}
-	type shorter struct{ Cents int }
-	type longer struct {
-		Lines []struct{ B, A int }
-		Limit int
+	type shorter struct {
 		Cents int
-		Port  portCode
-		Note  string
+		Limit struct{ New int }
 	}
-	stored := account{"note", 1, portCode{"LIS"}, []struct{ A int }{{1}}}
-	if abortsAReader(t, stored, statetest.NewTable[shorter]("accounts"), func(*shorter) {}) {
+	if abortsAReader(t, account{}, statetest.NewTable[shorter]("accounts"), func(*shorter) {}) {
 		t.Error("it wrote after a field was removed")
 	}
-	if abortsAReader(t, stored, statetest.NewTable[longer]("accounts"), func(*longer) {}) {
-		t.Error("it wrote after fields were added")
-	}
-	for i, change := range []func(*longer){func(a *longer) { a.Limit++ }, func(a *longer) { a.Lines[0].B++ }, func(a *longer) { a.Lines = nil }} {
-		if !abortsAReader(t, stored, statetest.NewTable[longer]("accounts"), change) {
+	for i, change := range []func(*shorter){func(a *shorter) { a.Cents++ }, func(a *shorter) { a.Limit.New++ }} {
+		if !abortsAReader(t, account{}, statetest.NewTable[shorter]("accounts"), change) {
 			t.Errorf("change %d was not written", i)
 		}
+	}
+}
+
+// Another build's zero may mean something else.
+func TestAnUpdateThatChangesNothingStoresAZeroThatTheRecordLacks(t *testing.T) {
+	type longer struct {
+		Cents int
+		Port  portCode
+	}
+	if !abortsAReader(t, struct{ Note, Cents int }{}, statetest.NewTable[longer]("accounts"), func(*longer) {}) {
+		t.Error("it was not written")
 	}
 }
 

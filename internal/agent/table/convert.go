@@ -93,15 +93,16 @@ func (d *Declaration) edit(old []byte, use schema.Use, whole bool, change func(v
 	if err != nil {
 		return nil, err
 	}
-	if !whole && d.isUnchanged(old, data, use) {
-		return old, nil
-	}
 	if s.place > 0 {
 		if _, err := d.convert(before, s.place, 0); err != nil {
 			return nil, err
 		}
 	}
-	return d.write(data, 0, s, use, whole)
+	next, err := d.write(data, 0, s, use, whole)
+	if err == nil && d.onlyReorders(s, old, next) {
+		return old, nil
+	}
+	return next, err
 }
 
 // write returns the record that follows s, and holds data, which has the schema d.forms[from].
