@@ -33,12 +33,17 @@ func TestASecondTakeIsNoDeadlock(t *testing.T) {
 		wantError(t, give(ctx), nil)
 		wantError(t, sideBySide(from(0, give, pause(500)), from(5, pause(20), addTo(0)), from(10, addTo(0), take, take))(ctx), nil)
 
-		wantError(t, inTurn(give, give)(ctx), nil)
+		// Two that need each other's holds are deadlocked, whatever a third holder does.
+		takeFive := func(ctx context.Context) error { return space.Take(ctx, "hold", 5) }
+		wantError(t, space.Give(ctx, "hold", 10), nil)
 		began := time.Now()
-		wantError(t, sideBySide(from(0, take, pause(20), take), from(5, take, take))(ctx), state.ErrAborted)
-		if took := time.Since(began); took > 300*time.Millisecond {
-			t.Errorf("two takes that wait for each other took %v of simulated time", took)
+		inTime := func(context.Context) error {
+			if took := time.Since(began); took > 300*time.Millisecond {
+				t.Errorf("the deadlock took %v of simulated time", took)
+			}
+			return nil
 		}
-		wantSpace(ctx, t, "hold", 0)
+		wantError(t, sideBySide(from(0, give, pause(2000)), from(0, takeFive, pause(20), takeFive, inTime), from(5, takeFive, takeFive))(ctx), state.ErrAborted)
+		wantSpace(ctx, t, "hold", 1)
 	})
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // Every deadlock has a transaction that waits, and that an older one waits for. Such a one is a suspect. No server sees all the
-// waits, so each is noted in its transaction's row. A suspect is aborted only if those notes lead from its key only into cycles.
+// waits, so each is noted in its transaction's row. A suspect is aborted only if those notes lead from its key into a cycle.
 // It need not lie on the cycle itself: the transactions behind a deadlock hold locks too, and sparing them feeds the next one.
 
 // CommittedStage marks the row of a transaction that has committed. Its keys are then its locks, and until then the one that it waits for.
@@ -31,7 +31,7 @@ func (d *Deadlocks) mayInvolve(ctx context.Context, s Store, key Key) bool {
 	if last := d.last.Load(); last != nil && time.Since(*last) < stormLasts {
 		return true
 	}
-	found := isStuck(ctx, s, key)
+	found := cycleSearch{s, map[Key]bool{}}.finds(ctx, key)
 	if found {
 		d.last.Store(new(time.Now()))
 	}
@@ -91,23 +91,30 @@ func awaitedBy(ctx context.Context, s Store, t Txn) []Key {
 	return ReadKeys(&in)
 }
 
-// isStuck goes from a key to those that its holders wait for, and so on. It reports whether they all wait. One that
-// does not may yet free them, even if the others wait for each other at a counter. What it cannot read is left to the next search.
-func isStuck(ctx context.Context, s Store, first Key) bool {
-	reached := []Key{first}
-	for i := 0; i < min(len(reached), maxChain); i++ {
-		held, _ := locksOn(ctx, s, reached[i])
-		if len(held) == 0 {
-			return false
-		}
-		for _, awaited := range fanout.Answers(held, func(l Lock) ([]Key, error) { return awaitedBy(ctx, s, l.Txn), nil }) {
-			if len(awaited) == 0 || len(held) == 1 && awaited[0] == reached[i] { // A sole holder's wait for the key itself is over.
-				return false
-			}
-			if !slices.Contains(reached, awaited[0]) {
-				reached = append(reached, awaited[0])
-			}
-		}
+// A cycleSearch goes from each key to those that its holders wait for. What it cannot read is left to the next search.
+type cycleSearch struct {
+	store Store
+	// onPath has each key that it has reached.
+	onPath map[Key]bool
+}
+
+func (c cycleSearch) finds(ctx context.Context, key Key) bool {
+	if onPath, reached := c.onPath[key]; reached || len(c.onPath) == maxChain {
+		return onPath || !reached
 	}
-	return true
+	c.onPath[key] = true
+	held, _ := locksOn(ctx, c.store, key)
+	var awaited []Key
+	for _, keys := range fanout.Answers(held, func(l Lock) ([]Key, error) { return awaitedBy(ctx, c.store, l.Txn), nil }) {
+		awaited = append(awaited, keys...)
+	}
+	// No holder waits for itself, so it takes two of them to lead straight back to the key.
+	if i := slices.Index(awaited, key); i >= 0 {
+		awaited = slices.Delete(awaited, i, i+1)
+	}
+	if slices.ContainsFunc(awaited, func(next Key) bool { return c.finds(ctx, next) }) {
+		return true
+	}
+	c.onPath[key] = false
+	return false
 }
