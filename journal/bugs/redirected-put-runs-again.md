@@ -17,6 +17,8 @@
 In one history, middleware answers 308 and does nothing. In the other, the handler writes to a database of its own and then answers 308, which tells the client to send the same request to the other host.
 The runtime sees the same bytes in both. Refusing both would bring back the endless redirect of the first, so it believes the status.
 
+A write with a context that is not the request's, such as that of `open`, is unseen in the same way: nothing ties it to the request. A model testing the fix charged 20 of 20 keys twice so.
+
 **Refusing the second run was tried.** No work is then repeated, but the case `keyed-delete-loops-at-301` fails again: behind ordinary middleware, a keyed `DELETE` never runs, and its client gives up after 20 redirects.
 The gateway must either run the second hop or not, and has the same evidence in both histories, so one of the two promises breaks. Asking the program to declare its canonical host would be a new feature, and that
 case would fail until it did. The second history is also the one that misuses HTTP: a 308 asks for the same request again, and a client without a key would repeat the work too.
