@@ -36,10 +36,19 @@ func (m *manager) Screen(peer pki.Identity) error {
 	if err := m.hearsay.Revocations().Check(peer); err != nil {
 		return err
 	}
-	if r := m.leaderState.Load(); r != nil && *r.restorer.Load() != peer.Serial && r.uninformed() {
+	if restorer := m.restoredBy(); restorer != "" && restorer != peer.Serial {
 		return errUninformed
 	}
 	return nil
+}
+
+// restoredBy returns the value of records.Restorer.
+func (m *manager) restoredBy() string {
+	if r := m.leaderState.Load(); r != nil {
+		return *r.restorer.Load()
+	}
+	restorer, _ := records.Restorer.Get(m.group.State()) // An operator must be able to see that the state is unreadable.
+	return restorer
 }
 
 func (r *leaderState) checkMayJoin(joiner enrol.Joiner) error {

@@ -2,6 +2,8 @@ package manager_test
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -31,5 +33,36 @@ func TestRestoredManagersTrustNobodyUntilTheStoreHasToldThem(t *testing.T) {
 		store.start()
 		c.eventually("other operators are served", func() bool { return connect(valid) == nil })
 		c.mentions(connect(revoked), "has been revoked")
+	})
+}
+
+func TestRestoredManagersThatDoNotLeadTrustNobodyEither(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c := startCluster(t, 3, 0, shortLease)
+		store := c.addRestartableStore()
+		file := must(os.Create(filepath.Join(t.TempDir(), "backup")))(t)
+		c.ok(c.Backup(t.Context(), file))
+		c.ok(file.Close())
+		store.stop()
+		for _, address := range c.addresses {
+			c.stops[address]()
+			delete(c.dirs, address)
+		}
+		c.startManagers(c.addresses...)
+		c.ok(c.Restore(t.Context(), file.Name(), false))
+		connect := func(address string) error {
+			conn, err := c.dialer(pki.Admin).Dial(t.Context(), address, rpc.Target{Role: pki.Manager, Service: admin.Service})
+			if err == nil {
+				conn.Close()
+			}
+			return err
+		}
+		for _, address := range c.addresses {
+			c.mentions(connect(address), "only the credential that restored them")
+		}
+		store.start()
+		for _, address := range c.addresses {
+			c.eventually("other operators are served", func() bool { return connect(address) == nil })
+		}
 	})
 }

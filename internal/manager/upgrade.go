@@ -7,6 +7,7 @@ import (
 	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/manager/auditlog"
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/manager/rollout"
 )
@@ -51,8 +52,12 @@ func (r *leaderState) requireUpgraded(what string) error {
 	defer r.deciding.Unlock()
 	// Every leader reads the rollouts, so an earlier one that starts from a copy of this state stops there.
 	writes := append(r.sealAll(), upgradedKey.Set(true), rolloutsKey.Set(r.state()))
-	if r.state().Last > 0 {
-		writes = append(writes, records.Resealed.Set(true))
+	audited, err := auditlog.Page(r.group.State(), 0)
+	if err != nil {
+		return err
+	}
+	if r.state().Last > 0 || audited != nil {
+		writes = append(writes, unsealedKey.Set(true))
 	}
 	undated, err := r.mayHaveHadV05()
 	if err != nil {
@@ -69,11 +74,12 @@ func (r *leaderState) requireUpgraded(what string) error {
 	return nil
 }
 
-// awaitUpgrade raises the format as soon as it can be.
+// awaitUpgrade raises the format as soon as it can be, and then seals what that allows.
 func (r *leaderState) awaitUpgrade() {
 	for !r.upgraded() && sleep.For(r.ctx, 100*time.Millisecond) {
 		_ = r.requireUpgraded("") // It is tried again.
 	}
+	r.reseal()
 }
 
 // checkMembersCanRun refuses a build of this release while a manager, or a node that is up, runs the previous one.

@@ -8,7 +8,7 @@ message such as `pool=4`.
 Test: `TestSecretsReachNoViewerBackupOrAuditEntry`.
 
 No pattern finds a bare password, so a command's arguments are now also encrypted on the managers' disks and in their backups. A restore under new credentials
-cannot read them. The test was seen to fail without that.
+needs [the former one](new-credentials-blank-audit-log.md) to read them. The test was seen to fail without that.
 
 The leader's own output had them too, and so did the servers' words for a request, such as `drain "NAME"`. Those words are now encrypted from their first name on, and the output
 leaves out every argument. So the copy that outlasts a restore says who gave which command, but not for which machine.

@@ -4,6 +4,7 @@ package auditlog
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/placewell/placewell/internal/manager/admin"
@@ -70,12 +71,16 @@ func write(entry admin.AuditEntry) records.Write {
 }
 
 // Page answers admin.OpAudit.
-func Page(state replica.Getter, below uint64) (page []admin.AuditEntry, err error) {
+func Page(state replica.Getter, below uint64) ([]admin.AuditEntry, error) {
+	return read(state, below, pageSize)
+}
+
+func read(state replica.Getter, below uint64, most int) (page []admin.AuditEntry, err error) {
 	number, err := latestKey.Get(state)
 	if below != 0 {
 		number = min(number, below-1)
 	}
-	for ; err == nil && len(page) < pageSize; number-- {
+	for ; err == nil && len(page) < most; number-- {
 		var entry admin.AuditEntry
 		if entry, err = entryKeys.Key(number).Get(state); entry.Number == 0 {
 			break
@@ -83,4 +88,19 @@ func Page(state replica.Getter, below uint64) (page []admin.AuditEntry, err erro
 		page = append(page, entry)
 	}
 	return page, err
+}
+
+// Edit returns the writes that change the texts of a few entries, from where Page would begin, and the value of below
+// with which to go on. That is 0 at the end. The writes must be committed before any other.
+func Edit(state replica.Getter, below uint64, edit func(*admin.AuditEntry)) (writes []records.Write, next uint64, _ error) {
+	const atOnce = 20 // so that the longest fit one command
+	page, err := read(state, below, atOnce)
+	for _, entry := range page {
+		command, deeds := entry.Command, slices.Clone(entry.Deeds)
+		if edit(&entry); entry.Command != command || !slices.Equal(entry.Deeds, deeds) {
+			writes = append(writes, entryKeys.Key(entry.Number).Set(entry))
+		}
+		next = entry.Number
+	}
+	return writes, next, err
 }

@@ -36,6 +36,14 @@ func Mark(text, separator string) string {
 	return own + separator + opening + theirs + closing
 }
 
+// MarkOnce is Mark for a text of the managers that may have its quotes already.
+func MarkOnce(text, separator string) string {
+	if strings.Contains(text, opening) {
+		return text
+	}
+	return Mark(text, separator)
+}
+
 // MarkString makes a quote of the first Go string literal in text. One that was cut short lasts to the end.
 func MarkString(text string) string {
 	text = unmarked.Replace(text)
