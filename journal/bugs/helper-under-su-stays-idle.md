@@ -8,5 +8,7 @@
 - **A second fix:** A program that both passes through `su` and detaches itself has neither mark nor ancestor. It does keep its timer slack, so the node now adds up to 4 µs to that as a short mark
   (`TestADaemonWhoseLimitsWereResetLeavesTheIdleClass`). Releasing every idle process that began during the rollout would also raise the priority of the host's own jobs.
   Making the program a subreaper would leave it with zombies.
-- **What is left:** The short mark takes `CAP_SYS_NICE`, and does not name the node. So such a daemon stays idle if its node lacks that capability, or dies in mid-rollout.
-  The shipped unit lacks it, but allows neither `su` nor `sudo`.
+- **A third fix:** The short mark takes `CAP_SYS_NICE`, and does not name the node, so such a daemon stayed idle if its node lacked that capability or died in mid-rollout.
+  A node without it now uses the class only if its programs cannot change their user, as under the shipped unit. A node that starts releases every short mark that no running node's idle process has.
+  The tests are `TestANodeThatCouldLoseADaemonDoesNotUseTheIdleClass` and `TestANewNodeReleasesADeadOnesDaemonWhoseLimitsWereReset`.
+- **Cost:** In a container that has only the `RLIMIT_NICE`, requests may again queue behind a starting version's turns.

@@ -6,12 +6,14 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"runtime"
 	"syscall"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/testing/need"
 )
 
 // unmarkedHelper resets the mark's limit, as su does, and prints its process ID.
@@ -53,9 +55,7 @@ func TestADaemonWhoseLimitsWereResetLeavesTheIdleClass(t *testing.T) {
 	const script = "echo $(setsid " + unmarkedHelper + " &)"
 	p, daemon := startIdleHelper(t, script)
 	_, hostsOwn := startIdleHelper(t, script)
-	if err := os.WriteFile(slackFile(hostsOwn), fmt.Append(nil, usualSlack), 0); err != nil {
-		t.Skip("marking such a daemon takes CAP_SYS_NICE:", err)
-	}
+	setSlack(t, hostsOwn, fmt.Sprint(usualSlack))
 	p.setIdle(false)
 	if !inClass(daemon, unix.SCHED_NORMAL) {
 		t.Error("the daemon of a version that serves is still in the idle class")
@@ -79,5 +79,34 @@ func TestANewNodeReleasesWhatOnlyADeadOneLeftInTheIdleClass(t *testing.T) {
 	}
 	if !inClass(ofLiving, unix.SCHED_IDLE) {
 		t.Error("a living node's program was taken out of the idle class")
+	}
+}
+
+func setSlack(t *testing.T, pid int, slack string) {
+	if err := os.WriteFile(slackFile(pid), []byte(slack), 0); err != nil {
+		need.Missing(t, "marking such a daemon takes CAP_SYS_NICE:", err)
+	}
+}
+
+// It runs alone, since another test's process may have the same short mark.
+func TestANewNodeReleasesADeadOnesDaemonWhoseLimitsWereReset(t *testing.T) {
+	needIdleClass(t)
+	p, daemon := startIdleHelper(t, "echo $(setsid "+unmarkedHelper+" &)")
+	setSlack(t, daemon, (p.classMark() + 1).slack()) // as if the process that marked it had gone
+	must.Get(OpenLocks(t.TempDir())).Close()
+	must.Eventually(t, "the daemon has left the idle class", func() bool { return inClass(daemon, unix.SCHED_NORMAL) })
+}
+
+func TestANodeThatCouldLoseADaemonDoesNotUseTheIdleClass(t *testing.T) {
+	t.Parallel()
+	runtime.LockOSThread() // The thread gives up its capabilities, and ends with the test.
+	var none [2]unix.CapUserData
+	must.Pass(t, unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &none[0]))
+	if must.Get(unix.PrctlRetInt(unix.PR_GET_NO_NEW_PRIVS, 0, 0, 0, 0)) == 0 && reachesDescendants() {
+		t.Error("it would use the class, though its programs can run su")
+	}
+	must.Pass(t, unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0))
+	if !reachesDescendants() {
+		t.Error("it would not use the class under the shipped unit")
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 	"unsafe"
@@ -29,9 +30,23 @@ const usualSlack, slackMarks = 50_000, 4096 // ns
 // A thread that is being created has its class before it is listed, so each change is made again after recheckAfter.
 const recheckAfter = time.Second
 
-// canLeaveIdle reports whether the kernel lets this node bring a thread back from the idle class.
+// reachesDescendants reports whether the calling thread could find and move any program that it starts. Another user's takes
+// CAP_SYS_NICE, so without that it must be unable to start one, whether by a capability or by a file such as su.
+func reachesDescendants() bool {
+	var sets [2]unix.CapUserData
+	if unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &sets[0]) != nil {
+		return false
+	}
+	confined, _ := unix.PrctlRetInt(unix.PR_GET_NO_NEW_PRIVS, 0, 0, 0, 0) // An error means that it is not.
+	return sets[0].Effective&(1<<unix.CAP_SYS_NICE) != 0 || confined == 1 && sets[0].Permitted&(1<<unix.CAP_SETUID) == 0
+}
+
+// canLeaveIdle reports whether the kernel lets this node bring its programs back from the idle class.
 // That takes CAP_SYS_NICE or an RLIMIT_NICE. If it cannot, the thread that tried is ended.
 var canLeaveIdle = sync.OnceValue(func() bool {
+	if !reachesDescendants() {
+		return false
+	}
 	left := make(chan bool)
 	go func() {
 		runtime.LockOSThread()
@@ -105,8 +120,23 @@ func (p *process) applyClass() {
 // releaseOrphans takes whatever a dead node has left in the idle class out of it.
 // A daemon outlives its node, and a version that serves may go on to use it.
 func releaseOrphans() {
+	var unmarked []int
+	living := map[string]bool{} // the short marks that a running node has yet to release
 	for _, pid := range numberedEntries("/proc") {
-		if mark := markOf(pid); mark.valid() && errors.Is(unix.Kill(mark.node(), 0), unix.ESRCH) {
+		switch mark := markOf(pid); {
+		case mark.valid() && errors.Is(unix.Kill(mark.node(), 0), unix.ESRCH):
+			moveProcess(pid, unix.SCHED_IDLE, unix.SCHED_NORMAL)
+		case !hasClass(pid, unix.SCHED_IDLE):
+		case mark.valid():
+			living[mark.slack()] = true
+		default:
+			unmarked = append(unmarked, pid)
+		}
+	}
+	for _, pid := range unmarked {
+		text, _ := os.ReadFile(slackFile(pid)) // It may have exited.
+		slack, _ := strconv.Atoi(strings.TrimSpace(string(text)))
+		if slack > usualSlack && slack <= usualSlack+slackMarks && !living[string(text)] {
 			moveProcess(pid, unix.SCHED_IDLE, unix.SCHED_NORMAL)
 		}
 	}

@@ -16,11 +16,12 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/node/supervisor/budget"
+	"github.com/placewell/placewell/internal/testing/need"
 )
 
 func needIdleClass(t *testing.T) {
 	if !canLeaveIdle() {
-		t.Skip("this user may not bring a thread back from the idle class")
+		need.Missing(t, "this user may not bring a thread back from the idle class")
 	}
 }
 
