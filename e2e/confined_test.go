@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/testing/need"
 )
 
 // unitUsers have the user IDs from firstUser on.
@@ -86,7 +87,7 @@ func TestGuideWithTheUnitsRestrictionsAndEachProxy(t *testing.T) {
 	t.Parallel()
 	needProxies(t)
 	if out, err := exec.Command("unshare", "--mount", "setpriv", "--reuid", fmt.Sprint(firstUser), "true").CombinedOutput(); err != nil {
-		t.Skipf("this test needs root, with the right to make mount namespaces: %s", out)
+		need.Missing(t, "this test needs root, with the right to make mount namespaces:", string(out))
 	}
 	home, mnt := t.TempDir(), shortDir(t)
 	backups := filepath.Join(mnt, "backups/store")

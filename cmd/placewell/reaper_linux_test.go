@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/testing/need"
 )
 
 func TestProcessOneReapsOrphansAndPassesOnSignals(t *testing.T) {
@@ -36,7 +37,7 @@ func TestProcessOneReapsOrphansAndPassesOnSignals(t *testing.T) {
 	}
 	output := must.Get(cmd.StdoutPipe())
 	if err := cmd.Start(); err != nil {
-		t.Skipf("this test needs user namespaces: %v", err)
+		need.Missing(t, "this test needs user namespaces:", err)
 	}
 	if line, err := bufio.NewReader(output).ReadString('\n'); line != "reaped\n" {
 		t.Errorf("it said %q, %v", line, err)

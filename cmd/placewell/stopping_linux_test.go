@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/testing/need"
 )
 
 const asServer = "PLACEWELL_TEST_AS_SERVER"
@@ -22,7 +23,7 @@ func expectLastWords(t *testing.T, attributes *syscall.SysProcAttr, s syscall.Si
 	cmd.Env, cmd.SysProcAttr = append(os.Environ(), asServer+"=1"), attributes
 	said, err := cmd.CombinedOutput()
 	if cmd.Process == nil && attributes != nil {
-		t.Skipf("this test needs user namespaces: %v", err)
+		need.Missing(t, "this test needs user namespaces:", err)
 	}
 	if cmd.ProcessState.ExitCode() != 128+int(s) || !strings.Contains(string(said), words+" signal="+s.String()) {
 		t.Errorf("it ended with %v, and said %q", err, said)

@@ -11,6 +11,7 @@ import (
 	"github.com/placewell/placewell/e2e/audit/wire"
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/localpg"
+	"github.com/placewell/placewell/internal/testing/need"
 	"github.com/placewell/placewell/internal/trial/local"
 )
 
@@ -19,7 +20,7 @@ func startDatabase(t *testing.T) *localpg.Server {
 	fullOnly(t)
 	server, err := localpg.New()
 	if err != nil && strings.Contains(err.Error(), syscall.EINVAL.Error()) {
-		t.Skip("PostgreSQL needs a second user in the audit's namespace, which only root can map")
+		need.Missing(t, "PostgreSQL needs a second user in the audit's namespace, which only root can map")
 	}
 	must.Pass(t, err)
 	t.Cleanup(func() { must.Pass(t, server.Close()) })

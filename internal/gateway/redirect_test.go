@@ -18,6 +18,7 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/gateway/ledger"
+	"github.com/placewell/placewell/internal/testing/need"
 )
 
 // site redirects as its query says, and logs what it runs.
@@ -96,7 +97,7 @@ func goFollower(method string, major int) func(*testing.T) follower {
 func curlFollower(flags ...string) func(*testing.T) follower {
 	return func(t *testing.T) follower {
 		if _, err := exec.LookPath("curl"); err != nil {
-			t.Skip("this test needs curl on the PATH")
+			need.Missing(t, "this test needs curl on the PATH")
 		}
 		jar := t.TempDir() + "/jar"
 		return func(url, key string) string {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/need"
 )
 
 // testFullDisk fills the disk under a shard, and then frees it.
@@ -46,7 +47,7 @@ func TestEmbeddedFullDisk(t *testing.T) {
 	const size = 64 << 20
 	dir := t.TempDir()
 	if err := syscall.Mount("tmpfs", dir, "tmpfs", 0, fmt.Sprint("size=", size)); err != nil {
-		t.Skip("this test needs the right to mount a small file system:", err)
+		need.Missing(t, "this test needs the right to mount a small file system:", err)
 	}
 	t.Cleanup(func() { must.Pass(t, syscall.Unmount(dir, syscall.MNT_DETACH)) })
 	c := newCluster(t)

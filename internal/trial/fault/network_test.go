@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/placewell/placewell/internal/testing/need"
 	"github.com/placewell/placewell/internal/trial/local"
 )
 
@@ -23,7 +24,7 @@ func inside(t *testing.T, namespace *syscall.SysProcAttr) bool {
 	cmd := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
 	cmd.Env, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = append(os.Environ(), insideEnv+"=1"), os.Stderr, os.Stderr, namespace
 	if err := local.Spawn(cmd); err != nil {
-		t.Skip("this system gives no such namespace:", err)
+		need.Missing(t, "this system gives no such namespace:", err)
 	}
 	if err := cmd.Wait(); err != nil {
 		t.Fatal(err)
