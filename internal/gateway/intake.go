@@ -71,6 +71,7 @@ func unquote(text string) (string, error) {
 // takeIn checks the request and reads what must be read before it is admitted,
 // so that a slow client holds neither a version nor a key.
 func (q *request) takeIn() (problem notice, ok bool) {
+	q.dropsTrailers = q.header.Values(dropsTrailersHeader) != nil
 	q.header = withoutH2C(withoutOwnHeaders(q.header))
 	dropOwnHeaders(q.r.Trailer)
 	var err error

@@ -45,6 +45,8 @@ func (q *request) write(answer *relay.Answer) {
 		q.tell(q.abortion(answer.Result))
 	case answer.Outcome != relay.Done || answer.Status == 0:
 		q.tell(errUnknown.because(answer.Cause))
+	case q.losesTrailer(answer):
+		q.fail(errUnknown.because(errTrailersDropped.Error()), errTrailersDropped)
 	default:
 		q.writeDone(answer)
 	}

@@ -79,6 +79,7 @@ type request struct {
 	followsClient bool // toClient is in use
 	namesVersion  bool // the response does
 	outcome       outcomeName
+	dropsTrailers bool // its proxy does
 	bodyStreamed  bool
 	bodyEnded     bool // all of a streamed body has been read
 	laterHop      bool // it follows a redirect under its key

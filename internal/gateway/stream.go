@@ -261,6 +261,9 @@ func (c *client) closeAfterResponse() {
 // endStream finishes a response whose head has gone. Unless its protocol has
 // words for a failure, the only way left to tell the client is to break it off.
 func (q *request) endStream(answer *relay.Answer, err error) {
+	if err == nil && answer.Outcome == relay.Done && q.losesTrailer(answer) {
+		err = errTrailersDropped
+	}
 	s, whole := q.stream, err == nil && answer.Outcome == relay.Done
 	switch {
 	case whole, q.r.Context().Err() != nil:
