@@ -141,7 +141,7 @@ func (r *leaderState) load() error {
 	r.driver = rollout.NewDriver(clock.Now(), state, slices.Collect(maps.Keys(holders)))
 	// A standby puts off the start of the window, so it is no longer than that.
 	r.driver.RollbackWindow, r.driver.Standby = r.RollbackWindow, min(r.Standby, cmp.Or(r.RollbackWindow, r.Standby))
-	if err := r.unseal(releases); err != nil {
+	if err := errors.Join(r.unseal(releases), r.resealPlans(plans)); err != nil {
 		return err
 	}
 	r.releases, r.plans, r.placers = releases, plans, map[control.Version]*placer{}

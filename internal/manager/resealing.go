@@ -4,6 +4,7 @@ import (
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/auditlog"
+	"github.com/placewell/placewell/internal/manager/planner"
 	"github.com/placewell/placewell/internal/manager/quotes"
 	"github.com/placewell/placewell/internal/manager/records"
 )
@@ -54,6 +55,28 @@ func (r *leaderState) resealAudit(below uint64) (next uint64, _ error) {
 		return next, err
 	}
 	return next, r.commit(writes...)
+}
+
+// resealPlans changes logged plans in place, and logs them again. No placer may have started.
+func (r *leaderState) resealPlans(plans map[uint64]*planner.State) error {
+	for version, plan := range plans {
+		changed := false
+		for i, module := range plan.Modules {
+			cause := r.openFormer(module.Crashed)
+			if !r.upgraded() {
+				cause = quotes.MarkOnce(cause, ": ")
+			}
+			plan.Modules[i].Crashed, changed = cause, changed || cause != module.Crashed
+		}
+		if !changed {
+			continue
+		}
+		// A full disk must not keep this manager from leading.
+		if err := r.commit(planKeys.Key(version).Set(plan).Repair()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // openFormer unseals the quotes that are under the former credential's key.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/manager/planner"
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/manager/rollout"
 	"github.com/placewell/placewell/internal/replica"
@@ -53,6 +54,7 @@ func TestAnUpgradeSealsWhatThePreviousReleaseQuoted(t *testing.T) {
 		c.ok(group.Restore(t.Context(), state, must(records.Command(records.Previous,
 			records.Key[bool]("upgraded to v0.8.0").Delete(),
 			records.Key[*rollout.State]("rollouts").Set(&rollout.State{Lease: shortLease, Last: 1, Rollouts: []rollout.Rollout{dropped}}),
+			records.Family[*planner.State]("plan").Key(1).Set(&planner.State{Modules: []planner.ModuleState{{Crashed: "it crashed (panic: hunter2)"}}}),
 			records.Key[uint64]("latest audit").Set(1),
 			records.Family[admin.AuditEntry]("audit").Key(1).Set(admin.AuditEntry{Number: 1, Command: "deploy hunter2"}),
 		))(t)))
