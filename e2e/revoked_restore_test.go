@@ -11,6 +11,7 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/enrol"
 	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 	"github.com/placewell/placewell/internal/trial/local"
@@ -93,4 +94,19 @@ func TestNoMemberFollowsManagersThatARevokedAdminFounded(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestManagersThatNoMemberHasReachedRefuseARevokedAdmin(t *testing.T) {
+	t.Parallel()
+	c := startEmpty(t, local.Options{})
+	lost := operator{t, c.dir, c.revokedFile("admin", "certificate")}
+	for _, m := range c.Members() {
+		m.Kill()
+	}
+	c.wipe(c.Managers...)
+	var wrong error
+	if _, _, err := lost.try("bootstrap"); err == nil {
+		wrong = errors.New("the revoked admin has founded a cluster")
+	}
+	knownbug.Expect(t, "restored-managers-accept-revoked-credential", wrong)
 }
