@@ -190,7 +190,7 @@ func (s *shipper) state() kv.BackupProgress {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	p := s.progress
-	p.Problem, p.Contested = p.Damage, s.tenant.Contested()
+	p.Problem, p.Contested, p.Company = p.Damage, s.tenant.Contested(), s.tenant.Company()
 	if err := cmp.Or(s.logFailed, s.baseFailed, s.auditFailed, s.pruneFailed); err != nil {
 		p.Problem = textOf(err)
 	}
@@ -225,7 +225,7 @@ func (s *shipper) noteOutcome(ctx context.Context, last *error, err error) {
 // shipLog ships the log at least as far as it goes now.
 func (s *shipper) shipLog(ctx context.Context) error {
 	noted := s.state()
-	noted.Joined, noted.Contested, noted.Problem = false, false, ""
+	noted.Joined, noted.Contested, noted.Company, noted.Problem = false, false, "", ""
 	// A shard that has stopped, or whose disk is full, refuses this and may still have log to ship.
 	_ = s.change(ctx, func(b *shard.Batch) { b.NoteProgress(noted) })
 	if noted.Ended {

@@ -75,6 +75,7 @@ func (s *site) renew(managersRun bool) {
 	topology := kv.Topology{Map: new(kv.Map)}
 	for i, p := range s.shards {
 		must.Pass(s.t, s.leaders[i].Enter(s.t.Context(), s.Archive, p.Chain))
+		p.Company = s.leaders[i].Company()
 		topology.Map.Shards = append(topology.Map.Shards, []string{"server"})
 		topology.Shards = append(topology.Shards, kv.Inspection{Settings: kv.Settings{Map: topology.Map}, Backup: p})
 	}
@@ -84,7 +85,9 @@ func (s *site) renew(managersRun bool) {
 			s.repeats++
 		}
 		for i, p := range s.shards {
-			must.Pass(s.t, s.leaders[i].Renew(s.t.Context(), s.Archive, p.Chain, &s.logged, s.repeats))
+			if p.Joined {
+				must.Pass(s.t, s.leaders[i].Renew(s.t.Context(), s.Archive, p.Chain, &s.logged, s.repeats))
+			}
 		}
 	}
 }
@@ -308,4 +311,31 @@ func TestManagersThatLearntTheirChainsAnewAreAskedForNoName(t *testing.T) {
 	s.logged = kv.BackupHistory{}
 	again := s.ship(3, 4).restoredAs(103)
 	again.wantFrom("", s.restore("").ship(5, 6), 60)
+}
+
+func TestRestoredManagersLearnALostShardsChainFromOneThatSurvives(t *testing.T) {
+	t.Parallel()
+	lost := found(t, 2)
+	restored := lost.restoredAs(102)
+	restored.shards = []kv.BackupProgress{lost.restore("").ship(4, 6).shards[0], {}}
+	restored.renew(true)
+	restored.wantFrom("", lost, 60)
+
+	restored.shards[1] = kv.BackupProgress{Chain: chainOf(1, numbers.Add(1)), Joined: true} // as after a reset
+	wantContested(false, restored.ship(7, 8))
+	if chosen := must.Have(restored.choose(""))(t); len(chosen.At(50)) != 2 {
+		t.Errorf("after a reset, the history has %v", chosen.Windows())
+	}
+}
+
+func TestRestoredManagersDoubtTheirHistoryUntilTheyHaveSeenEveryShard(t *testing.T) {
+	t.Parallel()
+	lost := found(t, 2)
+	restored := lost.restoredAs(102)
+	lost.shards[0].Joined, lost.shards[1].Chain = false, chainOf(1, numbers.Add(1))
+	lost.ship(3, 6)
+	restored.shards[1] = kv.BackupProgress{}
+	restored.renew(true)
+	restored.wantRefused()
+	restored.wantFrom(lost.name(), lost, 60)
 }

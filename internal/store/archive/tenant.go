@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/placewell/placewell/internal/store/kv"
@@ -33,6 +34,7 @@ type Tenant struct {
 	// seen has, for each objection that may be due, the count of the plan's repeats when its cause was first listed.
 	seen                       map[string]uint64
 	noted, mayPrune, contested atomic.Bool
+	company                    atomic.Value
 }
 
 // MayPutBase reports whether the target knows whose chain this is. A base of any other would be in every history.
@@ -44,14 +46,33 @@ func (t *Tenant) MayPrune() bool { return t.mayPrune.Load() }
 // Contested reports whether the target has several histories, of which none has taken the others' place.
 func (t *Tenant) Contested() bool { return t.contested.Load() }
 
+// Company is as in kv.BackupProgress. A note that another cluster puts after Enter adds nothing to it.
+func (t *Tenant) Company() string {
+	company, _ := t.company.Load().(string)
+	return company
+}
+
+func (t *Tenant) keepCompany(n note) {
+	chains := append(strings.Fields(t.Company()), n.Chains...)
+	slices.Sort(chains)
+	t.company.Store(strings.Join(slices.Compact(chains), " "))
+}
+
 // Enter makes the tenant a chain's writer, or fails with ErrChainTaken.
 func (t *Tenant) Enter(ctx context.Context, a *Archive, chain string) error {
 	_ = a.putPacked(ctx, t.signature(chain), nil) // A full target must still be pruned, so it is Renew that insists.
-	objects, err := a.list(ctx, historiesFolder, "")
+	all, err := a.readHistories(ctx, t.notes)
 	if err != nil {
 		return err
 	}
-	earlier, err := t.earlierWriters(objects, chain)
+	t.notes = all.notes
+	t.company.Store("")
+	for _, n := range all.notes {
+		if n.Writes(chain) {
+			t.keepCompany(n)
+		}
+	}
+	earlier, err := t.earlierWriters(all.objects, chain)
 	for _, name := range earlier {
 		_ = a.remove(ctx, name) // It only lengthens the listings.
 	}
@@ -109,6 +130,7 @@ func (t *Tenant) Renew(ctx context.Context, a *Archive, chain string, history *k
 			return err
 		}
 	}
+	t.keepCompany(own)
 	t.noted.Store(true)
 	for _, later := range all.notes {
 		if all.succeeds(later, own) && !slices.ContainsFunc(own.Chains, later.Writes) {

@@ -1,6 +1,9 @@
 package kv
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // mostFormer bounds a history's former chains. The target's earlier notes have the rest.
 const mostFormer = 4 * MaxShards
@@ -11,7 +14,7 @@ type BackupHistory struct {
 	// Chains are those that the shards add to, and Former those that they have left, the latest first.
 	Chains []string
 	Former []FormerChain `cbor:",omitempty"`
-	// Serial counts the changes, and Cluster names the managers that made the last.
+	// Serial counts the changes, and Cluster names the last managers to have seen every shard write.
 	Serial, Cluster uint64
 	// Line changes wherever a copy may have branched off: when other managers go on with other chains, or a shard goes on from older disks.
 	Line uint64
@@ -74,9 +77,9 @@ func (h BackupHistory) all() (chains []FormerChain) {
 
 // Follow returns the history that some managers have after a look at the shards that obey a plan. Line is a number that is not in use.
 func (h BackupHistory) Follow(topology *Topology, plan Instant, cluster, line uint64) BackupHistory {
-	next := BackupHistory{Serial: h.Serial + 1, Cluster: cluster, Line: h.Line}
+	next := BackupHistory{Serial: h.Serial + 1, Cluster: h.Cluster, Line: h.Line}
 	forks, shards := map[string]Instant{}, topology.Map.Present()
-	changed := h.Cluster != cluster || len(h.Chains) > len(shards)
+	known, changed := BackupHistory{Former: h.all()}, len(h.Chains) > len(shards)
 	for _, i := range shards {
 		in, p := topology.Shards[i], topology.Shards[i].Backup
 		if !p.Joined || p.Plan != plan {
@@ -89,11 +92,19 @@ func (h BackupHistory) Follow(topology *Topology, plan Instant, cluster, line ui
 		if !h.Has(p.Chain) && in.Serves() && p.Fork.Generation == in.Settings.Generation+1 {
 			forks[p.Fork.Chain] = p.Fork.Instant
 		}
+		for chain := range strings.FieldsSeq(p.Company) {
+			if !known.Has(chain) && len(known.Former) < mostFormer {
+				known.Former, changed = append(known.Former, FormerChain{Name: chain}), true
+			}
+		}
+	}
+	if len(next.Chains) == len(shards) && h.Cluster != cluster {
+		next.Cluster, changed = cluster, true
 	}
 	if !changed || len(next.Chains) == 0 {
 		return h
 	}
-	for _, f := range h.all() {
+	for _, f := range known.Former {
 		if !next.Writes(f.Name) && len(next.Former) < mostFormer {
 			next.Former = append(next.Former, FormerChain{f.Name, max(f.Forked, forks[f.Name])})
 		}
