@@ -2,23 +2,26 @@ package kv
 
 import (
 	"context"
-	"slices"
+
+	"github.com/placewell/placewell/internal/base/field"
 )
 
 // ClearQueues resolves the locks that ended transactions have left in the queues of a space. ReadQueue
 // then shows every commit that came before. A server of release.Previous lists no such lock.
+//
+// A StepLocks on the empty name lists those of the whole shard, after the step's key if it has one. The answer has a Revision if more may follow.
 func ClearQueues(ctx context.Context, s Store, space string) error {
+	var locks []Lock
 	for _, probe := range s.Map().Probes() {
-		for more := true; more; {
-			locks, err := locksOn(ctx, s, Pin(space, probe, ""))
-			if err == nil {
-				err = Clear(ctx, s, locks)
-			}
+		for step := (Step{Kind: StepLocks}); ; step.Keys = []Key{locks[len(locks)-1].Key} {
+			answer, err := s.Step(ctx, Write{Key: Pin(space, probe, "")}, step)
 			if err != nil {
 				return err
 			}
-			more = len(locks) == MaxLocks && slices.ContainsFunc(locks, Lock.hasEnded)
+			if locks = append(locks, readLocks(new(field.Read(answer.Value)))...); answer.Revision == 0 {
+				break
+			}
 		}
 	}
-	return nil
+	return Clear(ctx, s, locks)
 }

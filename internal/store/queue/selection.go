@@ -35,8 +35,10 @@ type source func(visit func(Task) bool) error
 
 // sources come in the order in which a task passes through them, so none slips behind a reader.
 func (s Selection) sources(ctx context.Context, store kv.Store) ([]source, error) {
-	if err := kv.ClearQueues(ctx, store, SpacePrefix+s.Kind); err != nil {
-		return nil, err
+	if s.State == Waiting || s.State == Held { // A task that has just been sent can be in no other.
+		if err := kv.ClearQueues(ctx, store, SpacePrefix+s.Kind); err != nil {
+			return nil, err
+		}
 	}
 	from := func(state State, last kv.Instant, selects func(*Task) bool) source {
 		stored := until(state, last)

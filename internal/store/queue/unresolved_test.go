@@ -2,7 +2,9 @@ package queue_test
 
 import (
 	"context"
+	"errors"
 	"testing"
+	"testing/synctest"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
@@ -26,23 +28,62 @@ func (s decidedElsewhere) Step(ctx context.Context, w kv.Write, step kv.Step) (k
 	return answer, err
 }
 
-// withUnresolvedSends returns a store in which one task's transaction has committed, and another's has not.
+// withUnresolvedSends returns a store in which one task's transaction has committed, behind pages of open ones.
 func withUnresolvedSends(t *testing.T) kv.Store {
 	store := decidedElsewhere{memory.New(), kv.NewTxn(1, 1)}
-	for id, txn := range map[string]kv.Txn{"sent": store.committed, "open": kv.NewTxn(1, 2)} {
-		task := queue.Task{Space: queue.SpacePrefix + "mail", Slot: 7, State: queue.Waiting, ID: id}
-		must.Pass(t, txn.Begin(t.Context(), store, kv.Writer{}))
-		_, _, _, err := txn.Swap(t.Context(), store, kv.Write{Key: task.Key(), Always: true, Value: []byte("x")})
-		must.Pass(t, err)
+	send(t, store, store.committed, 1000, 1)
+	for id := range uint64(kv.MaxLocks + 100) {
+		size := 1
+		if id > kv.MaxLocks {
+			size = queue.MaxArgument
+		}
+		send(t, store, kv.NewTxn(1, 2+id), kv.Instant(id), size)
 	}
 	return store
 }
 
+func send(t *testing.T, store kv.Store, txn kv.Txn, due kv.Instant, size int) {
+	task := queue.Task{Space: queue.SpacePrefix + "mail", Slot: 7, State: queue.Waiting, Time: due, ID: "a"}
+	must.Pass(t, txn.Begin(t.Context(), store, kv.Writer{}))
+	_, _, _, err := txn.Swap(t.Context(), store, kv.Write{Key: task.Key(), Always: true, Value: make([]byte, size)})
+	must.Pass(t, err)
+}
+
+// In a busyQueue, a send ends and another begins before each question about locks.
+type busyQueue struct {
+	kv.Store
+	t         *testing.T
+	questions uint64
+}
+
+func (s *busyQueue) Step(ctx context.Context, w kv.Write, step kv.Step) (kv.Answer, error) {
+	if step.Kind == kv.StepAsk {
+		if s.questions++; s.questions > 20 {
+			return kv.Answer{}, errors.New("it keeps asking")
+		}
+		must.Pass(s.t, step.Locks[0].Txn.Abort(ctx, s.Store, nil))
+		send(s.t, s.Store, kv.NewTxn(1, 2000+s.questions), kv.Instant(2000+s.questions), 1)
+	}
+	return s.Store.Step(ctx, w, step)
+}
+
+func TestAListingEndsThoughSendsKeepComing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &busyQueue{Store: memory.New(), t: t}
+		for id := range uint64(kv.MaxLocks) {
+			send(t, store, kv.NewTxn(1, 1+id), kv.Instant(id), 1)
+		}
+		must.Pass(t, queue.Selection{Kind: "mail", State: queue.Waiting}.Each(t.Context(), store, func(queue.Task) bool { return true }))
+	})
+}
+
 func TestAnOperatorFindsATaskWhoseCommitIsNotYetResolved(t *testing.T) {
-	if dropped := must.Have(queue.Selection{Kind: "mail", State: queue.Waiting}.Drop(t.Context(), withUnresolvedSends(t)))(t); dropped != 1 {
-		t.Errorf("%d tasks were dropped", dropped)
-	}
-	if !must.Have(queue.Any(t.Context(), withUnresolvedSends(t), "mail"))(t) {
-		t.Error("a deploy would find no task")
-	}
+	synctest.Test(t, func(t *testing.T) {
+		if dropped := must.Have(queue.Selection{Kind: "mail", State: queue.Waiting}.Drop(t.Context(), withUnresolvedSends(t)))(t); dropped != 1 {
+			t.Errorf("%d tasks were dropped", dropped)
+		}
+		if !must.Have(queue.Any(t.Context(), withUnresolvedSends(t), "mail"))(t) {
+			t.Error("a deploy would find no task")
+		}
+	})
 }

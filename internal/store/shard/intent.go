@@ -141,11 +141,8 @@ func (b *Batch) resolveIntent(key string, l lock, fate kv.Fate) {
 	}
 }
 
-// locksOn returns the first locks on a key. In a space of queues, the empty name stands for all of them.
+// locksOn returns the first locks on a key.
 func (v *View) locksOn(k kv.Key) (locks []kv.Lock) {
-	if inQueue(recordKey(k)) && k.Unpinned() == "" {
-		return v.locksInQueues(k.Space)
-	}
 	if s := v.stored(recordKey(k)); s.intent != nil {
 		return []kv.Lock{{Txn: s.owner(), Key: k}}
 	}

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"math"
+
 	"github.com/placewell/placewell/internal/base/field"
 	"github.com/placewell/placewell/internal/store/kv"
 )
@@ -54,15 +56,28 @@ func (v *View) walkQueue(space string, slot int, r kv.QueueRange, visit func(kv.
 	}
 }
 
-// locksInQueues returns the first locks on the records of a space, in all the slots that are served.
-func (v *View) locksInQueues(space string) (locks []kv.Lock) {
+// locksInQueues returns a page of the locks on a space's records, as kv.ClearQueues describes.
+func (v *View) locksInQueues(space string, last []kv.Key) kv.Record {
+	var locks []kv.Lock
+	var passed string
+	if len(last) > 0 {
+		passed = lockKey(last[0], kv.Txn{ID: math.MaxUint64}) + "\x00"
+	}
+	size := 0
 	for _, slot := range v.queueSlots(space) {
 		prefix := recordKey(kv.Pin(lockSpace, slot, string(field.AppendBytes(nil, space))))
-		for _, row := range v.scan(prefix, prefix+"\xff\xff", kv.MaxLocks) {
-			locks = append(locks, v.lockIn(row.Key, row.Value))
+		from, to := max(prefix, passed), prefix+"\xff\xff"
+		if from >= to {
+			continue
+		}
+		for _, row := range v.scan(from, to, kv.MaxLocks-len(locks)) {
+			locks, size = append(locks, v.lockIn(row.Key, row.Value)), size+len(row.Value)
+		}
+		if len(locks) == kv.MaxLocks || size >= pageBytes {
+			return kv.Record{Revision: 1, Value: kv.AppendLocks(nil, locks)}
 		}
 	}
-	return locks[:min(len(locks), kv.MaxLocks)]
+	return kv.Record{Value: kv.AppendLocks(nil, locks)}
 }
 
 // claimQueue answers kv.StepClaim. The count is the answer's revision, which the client's session remembers.

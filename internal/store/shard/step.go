@@ -73,6 +73,8 @@ func (v *View) readStep(k kv.Key, step *kv.Step) (answer kv.Answer) {
 		answer.Record = v.record(v.stored(recordKey(k)))
 	case step.Kind == kv.StepCount:
 		answer.Value = v.count(t, k)
+	case step.Kind == kv.StepLocks && inQueue(recordKey(k)) && k.Unpinned() == "":
+		answer.Record = v.locksInQueues(k.Space, step.Keys)
 	case step.Kind == kv.StepLocks:
 		answer.Value = kv.AppendLocks(nil, v.locksOn(k))
 	case k.IsCounter() && !v.stillShort(t, k, step.Number), !k.IsCounter() && !v.stillHolds(t, k, step.Number):
