@@ -39,3 +39,14 @@ func TestASpareIsKeptForTheReplaceThatNamesIt(t *testing.T) {
 	must.Pass(t, <-replaced)
 	c.awaitState(admin.ServerMember, spare)
 }
+
+func TestASpareIsAtWorkOnlyWhileItAnswers(t *testing.T) {
+	t.Parallel()
+	c := startEmpty(t, local.Options{})
+	for _, role := range []string{"store", "manager"} {
+		spare := c.spares(role, "a")[0]
+		c.ok("await", spare.Address)
+		spare.Kill()
+		contains(t, c.fails("await", "--timeout", "0s", spare.Address), spare.Address+" is ")
+	}
+}

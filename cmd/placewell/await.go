@@ -11,6 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/replica"
+	"github.com/placewell/placewell/internal/transport/pki"
 )
 
 func awaitCommand() *cobra.Command {
@@ -63,7 +65,7 @@ func (o operator) atWork(ctx context.Context, s clusterStatus, name string) erro
 		itself := admin.Client{Dialer: o.Dialer, Managers: []string{name}}
 		replicas = append(itself.Replicas(ctx), s.Managers...)
 	}
-	err := s.checkSpare(name)
+	err := o.checkSpare(ctx, s, name)
 	for _, r := range replicas {
 		if r.Address != name {
 			continue
@@ -77,13 +79,18 @@ func (o operator) atWork(ctx context.Context, s clusterStatus, name string) erro
 }
 
 // checkSpare is atWork for a server that has no seat.
-func (s clusterStatus) checkSpare(address string) error {
+func (o operator) checkSpare(ctx context.Context, s clusterStatus, address string) error {
 	i := slices.IndexFunc(s.Servers, func(server admin.Server) bool { return server.Address == address })
 	switch {
 	case i < 0:
 		return fmt.Errorf("no machine, manager or store server is called %s", address)
 	case s.Servers[i].State != admin.ServerSpare:
 		return fmt.Errorf("%s is %s", address, s.Servers[i].State)
+	}
+	// The leader may remember its former run.
+	itself := replica.Operator{Dialer: o.Dialer, Role: pki.Role(s.Servers[i].Role), Members: []string{address}}
+	if itself.Statuses(ctx)[0].Unreachable {
+		return fmt.Errorf("%s is unreachable", address)
 	}
 	return nil
 }

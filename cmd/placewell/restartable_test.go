@@ -115,9 +115,9 @@ func TestAMachineOfADrainedZoneCanBeAwaited(t *testing.T) {
 	}
 }
 
-func TestASpareCanBeAwaited(t *testing.T) {
+func TestAwaitSaysWhyAServerIsNoSpare(t *testing.T) {
 	t.Parallel()
-	for state, want := range map[string]string{admin.ServerSpare: "<nil>", admin.ServerSilent: "a:1 is silent", admin.ServerUnused: "a:1 is unused"} {
+	for state, want := range map[string]string{admin.ServerSilent: "a:1 is silent", admin.ServerUnused: "a:1 is unused"} {
 		var s clusterStatus
 		s.Servers = []admin.Server{{Address: "a:1", State: state}}
 		if got := fmt.Sprint(operator{}.atWork(t.Context(), s, "a:1")); got != want {

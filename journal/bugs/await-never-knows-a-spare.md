@@ -5,4 +5,4 @@
 - **Cause:** `await` looked only at machines and seated replicas, while `restartable` also accepts the servers that have no seat.
 - **Fix:** A server with no seat is at work once the managers list it as a spare. Otherwise `await` says whether it is silent or unused. An unused one does not pass, since its seat may just have gone to a server that is still copying.
 - **Cost:** None. The command of v0.7.0 still stalls there, so the upgrade's steps say not to await a spare with it.
-- **Test:** `TestASpareCanBeAwaited`, which was seen to fail.
+- **Test:** `TestAwaitSaysWhyAServerIsNoSpare` and `TestASpareIsAtWorkOnlyWhileItAnswers`.
