@@ -14,24 +14,24 @@ import (
 
 // A token is its format, a role, the second in which it ends, a random part and a MAC. Those of
 // format pw1 have no random part, so all that were made in one second are revoked together.
-// Since v0.8.0, the random part ends with a dash and the second in which the token was made.
+// Since v0.8.0, the random part ends with a dash and the millisecond in which the token was made.
 const tokenFormat = "pw2"
 
 // Token returns a secret with which any number of machines can obtain a
 // certificate for role, until the given time. Any manager can check it alone.
 func (a *Authority) Token(role Role, until time.Time) string {
-	return a.signed(fmt.Sprintf("%s.%s.%d.%s-%d", tokenFormat, role, until.Unix(), rand.Text(), time.Now().Unix()))
+	return a.signed(fmt.Sprintf("%s.%s.%d.%s-%d", tokenFormat, role, until.Unix(), rand.Text(), time.Now().UnixMilli()))
 }
 
-// TokenMade returns the second in which a valid token was made, or zero if it does not say.
+// TokenMade returns when a valid token was made, or zero if it does not say.
 func TokenMade(token string) time.Time {
 	_, rest, _ := strings.Cut(token, "-")
 	digits, _, _ := strings.Cut(rest, ".")
-	seconds, err := strconv.ParseInt(digits, 10, 64)
+	millis, err := strconv.ParseInt(digits, 10, 64)
 	if err != nil {
 		return time.Time{}
 	}
-	return time.Unix(seconds, 0)
+	return time.UnixMilli(millis)
 }
 
 func (a *Authority) signed(claim string) string {
