@@ -30,22 +30,7 @@ func dyingInMidUpload(t *testing.T) (url string, runs *atomic.Int32) {
 	return gateway.URL, runs
 }
 
-// Without an answer, the client's repeat runs if it reaches another HAProxy. About half of all uploads get none.
-func TestHAProxyAnswersEveryUploadWhoseGatewayDies(t *testing.T) {
-	t.Parallel()
-	gateway, runs := dyingInMidUpload(t)
-	address, body := hostOf(startHAProxy(t, gateway, gateway, gateway)), make([]byte, 7<<20)
-	var unanswered error
-	for i := 0; i < 500 && unanswered == nil; i++ {
-		runs.Store(0)
-		conn := must.Have(net.Dial("tcp", address))(t)
-		go fmt.Fprintf(conn, "POST /die HTTP/1.1\r\nHost: x\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
-		_, unanswered = conn.Read(make([]byte, 1))
-		conn.Close()
-	}
-	knownbug.Expect(t, "haproxy-has-client-repeat-upload", unanswered)
-}
-
+// HAProxy leaves about half of such uploads without an answer.
 func TestAGatewaysDeathInMidUploadRunsNothingTwice(t *testing.T) {
 	t.Parallel()
 	needProxies(t)
@@ -58,12 +43,20 @@ func TestAGatewaysDeathInMidUploadRunsNothingTwice(t *testing.T) {
 			return exec.Command(needProgram(t, "curl"), "-s", "--noproxy", "*", url,
 				"--next", "-sf", "--noproxy", "*", "-H", "Expect:", "-H", framing, "--data-binary", "@"+file, url+path).Run()
 		}
-		for i := range 10 {
+		var wrong error
+		for i := 0; i < map[string]int{"nginx": 10, "haproxy": 1000}[proxy] && wrong == nil; i++ {
 			framing := []string{"Transfer-Encoding:", "Transfer-Encoding: chunked"}[i%2]
-			must.Pass(t, upload("/", framing))
-			if err, ran := upload(fmt.Sprint("/die?", i), framing), runs.Swap(0); err == nil || ran != 1 {
-				t.Errorf("behind %s, upload %d ran %d times, and gave %v", proxy, i, ran, err)
+			switch err, ran := upload("/die", framing), runs.Swap(0); {
+			case ran > 1:
+				wrong = fmt.Errorf("behind %s, an upload ran %d times", proxy, ran)
+			case ran == 0 || err == nil:
+				t.Fatalf("behind %s, an upload ran %d times, and gave %v", proxy, ran, err)
 			}
+		}
+		if proxy == "haproxy" {
+			knownbug.Expect(t, "haproxy-has-client-repeat-upload", wrong)
+		} else {
+			must.Pass(t, wrong)
 		}
 	}
 }
