@@ -89,7 +89,7 @@ func startBackupCommand() *cobra.Command {
 		}
 		plan := kv.BackupPlan{Target: target, Retention: *retention, AtLeastAsBefore: !cmd.Flags().Changed("retention")}
 		if plan.AtLeastAsBefore {
-			last, err := opened.LastRetention(ctx)
+			last, err := opened.LastRetention(ctx, 0)
 			if err != nil {
 				return fmt.Errorf("the target's last retention cannot be read, so give --retention: %w", err)
 			}

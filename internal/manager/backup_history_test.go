@@ -36,6 +36,6 @@ func TestManagersThatAreRestoredTwiceDoNotShortenTheRetention(t *testing.T) {
 		goBack(false)
 		time.Sleep(8 * briefRetention)
 		b.equal(b.catalog().Restores(at), true)
-		b.equal(must(b.archive.LastRetention(b.Context()))(b.T), time.Hour)
+		b.equal(must(b.archive.LastRetention(b.Context(), 0))(b.T), time.Hour)
 	})
 }

@@ -176,3 +176,18 @@ func TestOldDisksThatNeverServedCostARestoreNoWrites(t *testing.T) {
 	a.awaitShipped()
 	must.Pass(t, a.restoreInto(t.Context(), c, restore.Store{At: at, Replace: true}))
 }
+
+func TestAShorterRetentionPrunesThoughTheTargetCannotNoteIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.addShard(1, "")
+	a := c.startBackup(c.backupDirectory())
+	first := a.awaitShipped()
+	a.plan.Given++
+	must.Eventually(t, "the shard has another base", func() bool { return a.progress(0).Base > first })
+	a.awaitShipped()
+	a.plan.Given, a.plan.Retention, a.plan.InForce = a.plan.Given+1, time.Microsecond, kv.InstantOf(time.Now())
+	// A folder under the order's name fails its put.
+	must.Pass(t, os.Mkdir(fmt.Sprintf("%s/orders/%d-%d", a.plan.Target.Location, a.plan.Given, a.plan.Retention), 0o700))
+	must.Eventually(t, "the first instant is pruned", func() bool { return a.progress(0).Problem != "" && !a.catalog().Restores(first) })
+}

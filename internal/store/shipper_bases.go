@@ -134,7 +134,7 @@ func (s *shipper) prune(ctx context.Context) error {
 	if err := cmp.Or(proveLead(), s.checkClaim(ctx)); err != nil {
 		return err
 	}
-	ordered, err := s.archive.LastRetention(ctx)
+	ordered, err := s.archive.LastRetention(ctx, s.plan.Given) // A full target may lack this plan's own note.
 	if err != nil {
 		return err
 	}

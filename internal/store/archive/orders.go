@@ -19,10 +19,10 @@ func (a *Archive) NoteOrder(ctx context.Context, plan kv.BackupPlan) error {
 	return a.putPacked(ctx, fmt.Sprintf(orderForm, plan.Given, plan.Retention), nil)
 }
 
-// LastRetention returns that of the latest order which a shard has carried out here, or 0.
-func (a *Archive) LastRetention(ctx context.Context) (time.Duration, error) {
+// LastRetention returns that of the latest order which a shard has carried out here, or 0 if none was given after a date.
+func (a *Archive) LastRetention(ctx context.Context, after kv.Instant) (time.Duration, error) {
 	names, err := a.list(ctx, ordersFolder, "")
-	var last kv.BackupPlan
+	last := kv.BackupPlan{Given: after}
 	for _, name := range names {
 		var order kv.BackupPlan
 		if scans(name, orderForm, &order.Given, &order.Retention) && order.Given > last.Given {
