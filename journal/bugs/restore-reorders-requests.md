@@ -27,7 +27,14 @@ time, and each write could carry that to its shard. On paper, that has three fau
 - When that clock is set forward, or a manager with a faster one takes the lead, some nodes have the old time for up to a lease. Every write in the fleet would wait those 12 s, where shards now wait 3.
 - Nodes count on from their last grant, on clocks that may differ by a fifth. Two requests through two nodes can still get their instants in the wrong order, by up to 2 s.
 
-**A fix left to try.** A shard that hears neither every other shard nor the managers could refuse writes, while the managers pass on and log each shard's time.
-That would cost availability in a double cut. It has not been built.
+**Every fix must hold up writes.** Let node 1 with shard A, and node 2 with shard B, be cut off from all else while their leases last. Each side commits one write, 5 s after the cut by its own clocks.
+In one history side 1's clocks run 10% fast and side 2's 10% slow, so A's write is confirmed a second before B's is sent. In the other the rates are swapped, and so is the order.
+Every process gets the same messages at the same readings of its clock, so the backups are the same, whatever a lease carries. One side must therefore wait, or the backup must give up the instants between the two writes.
+
+**An attempt that failed.** A shard that is backed up refused clients' writes unless it had heard every shard's clocks within 3 s. It cannot tell a shard that is cut off from one that is down.
+So with one of two shards stopped, a write to the other failed after 10 s (`TestWritesAfterAnOutageAreDatedAfterIt`). That turns any shard's outage into the whole store's, even with true clocks, and was undone.
+
+**A fix left to try.** A shard could refuse writes only if it hears neither every other shard nor the managers, which would pass on and log each shard's time.
+That would cost availability only in a double cut, and leave only the error from the clocks' rates. It has not been built.
 
 The new tests passed 20 times under the race detector on busy cores.
