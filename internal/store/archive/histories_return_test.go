@@ -1,0 +1,21 @@
+package archive
+
+import "testing"
+
+func TestAStoreKeepsItsHistoryBesideARehearsalThroughARestoreOfItsManagers(t *testing.T) {
+	t.Parallel()
+	original := found(t, 1)
+	rehearsal := original.restoredAs(102).restore("").ship(4, 9)
+	restored := original.restoredAs(103).ship(3, 7)
+	wantContested(true, restored, rehearsal)
+	restored.wantFrom("", restored, 70)
+}
+
+func TestAShardThatIsResumedFromItsFormerDisksHidesNoHistory(t *testing.T) {
+	t.Parallel()
+	s := found(t, 1)
+	former := s.shards[0]
+	s.fork(0, 20).ship(4, 5)
+	s.shards[0] = former
+	s.ship(3, 8).wantFrom("", s, 80)
+}
