@@ -100,10 +100,11 @@ func TestDelayedAcknowledgementsMakeNoBurstAnOverload(t *testing.T) {
 func acknowledgeABurst(t *testing.T, acknowledgedAfter time.Duration, idle uint64) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t, func(http.ResponseWriter, *http.Request) { time.Sleep(100 * time.Millisecond) })
-		r.config.Throttle = func(ignored float64) {
+		r.config.Throttle = func(ignored float64) int {
 			if ignored > 0 {
 				t.Error("new connections were kept out")
 			}
+			return 0
 		}
 		r.setIdle(idle)
 		r.egress.ticks = r.readCores() // the cores have been read before

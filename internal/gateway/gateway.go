@@ -55,8 +55,9 @@ type Config struct {
 	MaxRequests int
 	// Changed is called when Drained may have changed. It must not block.
 	Changed func()
-	// Throttle is told what share of new connections should be kept out. It must not call the gateway.
-	Throttle func(ignored float64)
+	// Throttle is told what share of new connections should be kept out. It returns how many
+	// have been since it was last called, and must not call the gateway.
+	Throttle func(share float64) (ignored int)
 	Logger   *slog.Logger
 	// Notices is the node's, or nil.
 	Notices *notices.Board
@@ -132,7 +133,7 @@ func New(config Config) *Gateway {
 		config.Changed = func() {}
 	}
 	if config.Throttle == nil {
-		config.Throttle = func(float64) {}
+		config.Throttle = func(float64) int { return 0 }
 	}
 	before := func(t clock.Time) bool { return config.Now() < t }
 	if config.Now == nil {

@@ -83,9 +83,6 @@ func (g *Gateway) obeyGate(saturated, ample bool) (watchful bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := g.config.Now()
-	if ample {
-		g.gate.NoteAmpleCPU()
-	}
 	verdict := g.gate.Review(now, saturated)
 	if g.paused && !verdict.Pause {
 		g.news.Ring()
@@ -93,7 +90,7 @@ func (g *Gateway) obeyGate(saturated, ample bool) (watchful bool) {
 	g.paused, g.reviewing = verdict.Pause, g.gate.Watchful(now)
 	// A proxy would take a gateway that turns its connections away for dead, and add its load to the others'.
 	if len(g.config.Proxies) == 0 {
-		g.config.Throttle(verdict.Ignored)
+		g.gate.NotePort(now, g.config.Throttle(verdict.Ignored), ample)
 	}
 	return g.reviewing
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"sync"
@@ -11,6 +12,8 @@ import (
 
 	"github.com/placewell/placewell/internal/base/cores"
 	"github.com/placewell/placewell/internal/cluster/lease"
+	"github.com/placewell/placewell/internal/gateway/overload"
+	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 // setIdle makes the cores idle for that many ticks in 10.
@@ -22,8 +25,11 @@ func (r *rig) setIdle(idle uint64) {
 	}
 }
 
-func storeThrottling(throttled *atomic.Bool) func(float64) {
-	return func(ignored float64) { throttled.Store(ignored > 0) }
+func storeThrottling(throttled *atomic.Bool) func(float64) int {
+	return func(ignored float64) int {
+		throttled.Store(ignored > 0)
+		return 0
+	}
 }
 
 // shakeHands opens a connection every millisecond for span.
@@ -117,10 +123,11 @@ func TestABurstIsNoOverload(t *testing.T) {
 func serveABurst(t *testing.T, span, late time.Duration, idle uint64) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t, func(http.ResponseWriter, *http.Request) { time.Sleep(100 * time.Millisecond) })
-		r.config.Throttle = func(ignored float64) {
+		r.config.Throttle = func(ignored float64) int {
 			if ignored > 0 {
 				t.Error("new connections were kept out")
 			}
+			return 0
 		}
 		r.setIdle(idle)
 		r.shakeHands(time.Second, 0)
@@ -144,23 +151,33 @@ func serveABurst(t *testing.T, span, late time.Duration, idle uint64) {
 // The gate has had no time to learn how late their network usually makes them.
 func TestManyClientsThatConnectAtOnceAreNotRefused(t *testing.T) {
 	for _, jitter := range []time.Duration{1, 20, 100, 300} {
-		if refused := refusedOfNewClients(t, jitter*time.Millisecond); refused > 0 {
+		random := rand.New(rand.NewPCG(1, 2))
+		late := func() time.Duration { return time.Duration(random.Int64N(int64(jitter * time.Millisecond))) }
+		if refused := refusedOfNewClients(t, late); refused > 0 {
 			t.Errorf("with %d ms of jitter, %d were refused at the load that had just been served", jitter, refused)
 		}
 	}
 }
 
+// A node reports each new connection as Hopeless while a crowd of TLS handshakes waits.
+func TestManyClientsThatConnectAtOnceByTLSAreNotRefused(t *testing.T) {
+	var wrong error
+	if refused := refusedOfNewClients(t, func() time.Duration { return overload.Hopeless }); refused > 0 {
+		wrong = fmt.Errorf("%d were refused at the load that had just been served", refused)
+	}
+	knownbug.Expect(t, "new-tls-clients-are-refused", wrong)
+}
+
 // refusedOfNewClients sends a busy gateway a level load for 3 s. In the last second, each request is from a new client.
-func refusedOfNewClients(t *testing.T, jitter time.Duration) int32 {
+func refusedOfNewClients(t *testing.T, late func() time.Duration) int32 {
 	var refused atomic.Int32
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t, func(http.ResponseWriter, *http.Request) { time.Sleep(50 * time.Millisecond) })
 		r.setIdle(0)
-		random := rand.New(rand.NewPCG(1, 2))
 		var clients sync.WaitGroup
 		for began := time.Now(); time.Since(began) < 3*time.Second; time.Sleep(4 * time.Millisecond) {
 			if time.Since(began) >= 2*time.Second {
-				r.NoteHandshake(time.Duration(random.Int64N(int64(jitter))))
+				r.NoteHandshake(late())
 			}
 			clients.Go(func() {
 				if r.post("/only", "").Code == http.StatusServiceUnavailable {

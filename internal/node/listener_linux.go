@@ -32,6 +32,13 @@ func answerHandshakes(listener net.Listener, share float64) error {
 	})
 }
 
+// droppedHandshakes returns the kernel's count of the packets that a listener has ignored. It wraps around.
+func droppedHandshakes(listener net.Listener) uint32 {
+	var info [unix.SK_MEMINFO_VARS]uint32
+	readOption(listener.(syscall.Conn), unix.SOL_SOCKET, unix.SO_MEMINFO, &info)
+	return info[unix.SK_MEMINFO_DROPS]
+}
+
 // delayAcknowledgements has a listener's connections acknowledge their first request with its response, as they do later ones.
 func delayAcknowledgements(listener net.Listener) {
 	_ = withDescriptor(listener.(syscall.Conn), func(fd int) error { // a failure only costs each connection a packet
@@ -48,18 +55,21 @@ func handshakeTime(conn net.Conn) (_ time.Duration, known bool) {
 // hungUp reports whether either end has closed a connection.
 func hungUp(conn net.Conn) bool { return infoOf(conn).State != unix.BPF_TCP_ESTABLISHED }
 
-// infoOf makes a raw system call, since an ordinary one wakes Go's monitor thread (see package rawsock).
 func infoOf(conn net.Conn) (info unix.TCPInfo) {
 	if wrapper, ok := conn.(interface{ NetConn() net.Conn }); ok {
 		conn = wrapper.NetConn()
 	}
-	size := uint32(unsafe.Sizeof(info))
-	_ = withDescriptor(conn.(syscall.Conn), func(fd int) error { // it fails only if the socket is closed
-		_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_INFO,
-			uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	readOption(conn.(syscall.Conn), unix.IPPROTO_TCP, unix.TCP_INFO, &info)
+	return info
+}
+
+// readOption makes a raw system call, since an ordinary one wakes Go's monitor thread (see package rawsock).
+func readOption[T any](socket syscall.Conn, level, name uintptr, into *T) {
+	size := uint32(unsafe.Sizeof(*into))
+	_ = withDescriptor(socket, func(fd int) error { // it fails only if the socket is closed
+		_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(fd), level, name, uintptr(unsafe.Pointer(into)), uintptr(unsafe.Pointer(&size)), 0)
 		return nil
 	})
-	return info
 }
 
 func withDescriptor(socket syscall.Conn, use func(fd int) error) error {

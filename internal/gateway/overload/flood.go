@@ -1,24 +1,15 @@
 package overload
 
 import (
-	"math"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
 )
 
 const (
-	// A tight gateway answers at most tightAnswers of the handshakes. Those enlarge the clients' pools, and show when it has caught up.
-	tightAnswers = 0.1
-	// A late handshake puts the port in debt by its lateness over lateAtOnce, and time pays that off. So it lets in about
-	// that many at a time. Each halvingDebt halves the share that it answers, which is under a hundredth at mostDebt.
-	lateAtOnce, halvingDebt, mostDebt = 3, 200 * time.Millisecond, 1400 * time.Millisecond
-	// One adds at most mostOwed, so that a hundred a second get in. The lateness may have a cause that ignoring more would not cure.
-	mostOwed = 10 * time.Millisecond
-
 	// floodEchoes is for how long a stock client repeats a handshake that was ignored.
 	floodEchoes = 30 * time.Second
-	// Those repeats do not explain a lateness of stormLate, nor stormDemand times the requests that are being served.
+	// Those repeats do not explain a lateness of stormLate, or half that once a hurry has ended, nor stormDemand times the requests that are being served.
 	stormLate, stormDemand = 400 * time.Millisecond, 2
 	// Clients with spareConnections that are idle have no requests that wait for one.
 	spareConnections = 128
@@ -42,15 +33,10 @@ type flood struct {
 	countedFrom    clock.Time
 	// carried is the requests a second that were admitted outside a hurry, over about carriedSpans.
 	carried float64
-
-	paidAt clock.Time // when the port is out of debt
 }
 
 // NoteIdleConnections is told how many connections have had no request for a good while.
 func (g *Gate) NoteIdleConnections(n int) { g.flood.spare = n >= spareConnections }
-
-// NoteAmpleCPU is told that the cores are too idle for a flood to be what delays the handshakes.
-func (g *Gate) NoteAmpleCPU() { g.flood.paidAt = 0 }
 
 // Flooded reports whether the gate wants NoteIdleConnections.
 func (g *Gate) Flooded(now clock.Time) bool { return now < g.flood.echoesUntil }
@@ -63,7 +49,7 @@ func (g *Gate) noteLateness(now clock.Time, late time.Duration) {
 		}
 		g.flood.echoesUntil = now.Add(floodEchoes)
 	}
-	if late > stormLate {
+	if late > stormLate || late > stormLate/2 && !g.Hurried(now) {
 		g.flood.stormUntil = now.Add(stormLate)
 	}
 }
@@ -79,6 +65,7 @@ func (g *Gate) stormPassed(now clock.Time) bool {
 func (g *Gate) countDemand(now clock.Time) {
 	f := &g.flood
 	f.came++
+	g.port.requests++
 	span := now.Sub(f.countedFrom)
 	carried := max(f.carried, g.served.rate) * max(span, demandSpan).Seconds()
 	if float64(f.came) > leastSurge+stormDemand*carried {
@@ -103,14 +90,4 @@ func (f *flood) resume(now clock.Time) {
 	if now.Sub(f.fellAt) < baseQueueTimeout {
 		f.carried = 0
 	}
-}
-
-// owe takes a late handshake. A short queue costs nothing, or clients that keep no connections would be kept out of a busy machine.
-func (f *flood) owe(now clock.Time, late time.Duration) {
-	f.paidAt = min(max(f.paidAt, now).Add(min(max(late-tightQueue, 0)/lateAtOnce, mostOwed)), now.Add(mostDebt))
-}
-
-// answers is the share of handshakes that the machine can pay for. It moves in steps, since each change costs the port a new filter.
-func (f *flood) answers(now clock.Time) float64 {
-	return math.Exp2(-math.Round(2*float64(max(f.paidAt.Sub(now), 0))/float64(halvingDebt)) / 2)
 }

@@ -40,6 +40,7 @@ func TestAStormIsMetEvenAmongTheEchoesOfTheLast(t *testing.T) {
 		"clients have no idle connections": {0, 0, 90 * time.Millisecond},
 		"far more requests come":           {1000, 100, 90 * time.Millisecond},
 		"the machine is far behind":        {1000, 0, 500 * time.Millisecond},
+		"it is further than echoes put it": {1000, 0, 250 * time.Millisecond},
 	} {
 		d := flooded()
 		d.gate.NoteIdleConnections(1000)
@@ -67,19 +68,6 @@ func TestALimitFromAFloodEndsWhenTheLoadFalls(t *testing.T) {
 		if !slow.Enter(d.now, new(Ticket), URL{}, &d.gate) {
 			t.Fatalf("a slow route has room for only %d requests", i)
 		}
-	}
-}
-
-// A tenth of a flood's handshakes is enough to keep a machine seconds behind, and its lease's renewal with it.
-func TestAMachineThatIsFarBehindLetsInAlmostNoConnection(t *testing.T) {
-	d := flooded()
-	for _, saturated := range []bool{true, false} {
-		if ignored := d.review(300*time.Millisecond, saturated).Ignored; ignored < 0.99 || ignored == 1 {
-			t.Errorf("with saturated set to %t, it ignores %.3f of them", saturated, ignored)
-		}
-	}
-	if _, _, throttled := d.run(2*time.Second, 0, time.Second); throttled < 100 || throttled > 150 || d.gate.Watchful(d.now) {
-		t.Errorf("once it had caught up, it ignored some at %d readings of 200", throttled)
 	}
 }
 

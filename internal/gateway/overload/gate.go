@@ -64,6 +64,7 @@ type Gate struct {
 
 	responses responses
 	flood     flood
+	port      port
 
 	// jitter is the lateness that the clients' own networks explain, as of handshakeAt.
 	jitter      time.Duration
@@ -92,6 +93,7 @@ type Gate struct {
 // NoteHandshake is told how much longer than usual a new connection took to open.
 func (g *Gate) NoteHandshake(now clock.Time, late time.Duration) {
 	g.hear(now)
+	g.port.finished(now, late-2*g.jitter)
 	if late == Hopeless {
 		g.lateInARow, g.behindUntil = lateRun, now.Add(2*standingBacklog)
 		g.flood.stormUntil = now.Add(stormLate)
@@ -106,9 +108,6 @@ func (g *Gate) NoteHandshake(now clock.Time, late time.Duration) {
 		return
 	}
 	g.noteLateness(now, late-2*g.jitter)
-	if g.tight || g.Flooded(now) {
-		g.flood.owe(now, late-2*g.jitter)
-	}
 	if now >= g.behindUntil {
 		g.lateInARow = 0
 	}
@@ -165,7 +164,8 @@ func (g *Gate) behind(now clock.Time) bool {
 
 // Watchful reports whether the gate needs a Review every few milliseconds.
 func (g *Gate) Watchful(now clock.Time) bool {
-	return g.handshakesLate(now) || g.responses.late(now) || g.standing > 0 || g.tight || now < max(g.patientUntil, g.flood.paidAt)
+	return g.handshakesLate(now) || g.responses.late(now) || g.standing > 0 || g.tight || now < g.patientUntil ||
+		g.Flooded(now) && g.port.answers() < 1
 }
 
 // Verdict is what a gateway should do until the next Review.
@@ -198,10 +198,14 @@ func (g *Gate) Review(now clock.Time, saturated bool) Verdict {
 	crowded := patient && float64(g.waiting) > firstFlight+g.served.recent()
 	answers := 1.0
 	switch {
+	case g.Flooded(now) && !crowded && g.port.inWave(now, g.flood.spare):
 	case g.tight && now < g.echoesUntil || crowded:
-		answers = min(g.flood.answers(now), tightAnswers)
+		g.port.earned = 0
+		answers = min(g.port.answers(), tightAnswers)
 	case g.Flooded(now): // A little idle time does not show that the dials have ended, since ignoring one costs little.
-		answers = g.flood.answers(now)
+		if answers = g.port.answers(); answers < 1 {
+			g.flood.echoesUntil = max(g.flood.echoesUntil, now.Add(echoTime))
+		}
 	}
 	return Verdict{Pause: dialling && !stands && !overloaded, Throttle: answers < 1, Ignored: 1 - answers}
 }
