@@ -36,6 +36,8 @@ type Transfer struct {
 	// Grant says that no page follows. The taker must not fall below the giver's Revision and Floor.
 	Grant           bool
 	Revision, Floor uint64
+	// Fenced lists the versions above Floor that the giver refuses too.
+	Fenced []uint64 `cbor:",omitempty"`
 	// Usual is the p99 of the giver's commits. A new shard has none of its own by which to pace the move.
 	Usual time.Duration
 	// Following are the next pages. Each gets a batch of its own, and does not wait for the last to commit.

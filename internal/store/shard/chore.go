@@ -49,7 +49,7 @@ func (b *Batch) Tend(chore *kv.Chore, entries []kv.Entry) (left []kv.Entry, _ kv
 	switch {
 	case !b.serves(chore.Page.Next.Slot):
 		return nil, b.elsewhere(chore.Page.Next.Epoch)
-	case (&kv.Write{Version: chore.Version}).Fenced(b.settings.floor):
+	case b.settings.refuses(&kv.Write{Version: chore.Version}):
 		return nil, kv.Answer{Status: kv.Fenced}
 	case b.full && chore.KeepFor == 0:
 		return nil, kv.Answer{Status: kv.Full}

@@ -96,7 +96,7 @@ func Copying(cursor []byte) bool { return strings.HasPrefix(string(cursor), reco
 // Transfer returns the page at a cursor of the shard's Move, and whether it reaches the end of the log.
 func (v *View) Transfer(cursor []byte, small bool) (page kv.Transfer, caughtUp bool) {
 	s := &v.settings
-	page = kv.Transfer{Move: v.Move(), From: cursor, Time: v.now(), Calendar: v.head.calendar.date, Revision: v.head.revision, Floor: s.floor}
+	page = kv.Transfer{Move: v.Move(), From: cursor, Time: v.now(), Calendar: v.head.calendar.date, Revision: v.head.revision, Floor: s.floor, Fenced: s.fenced}
 	if Copying(cursor) {
 		v.packRows(&page, small)
 	} else {

@@ -103,6 +103,9 @@ func (b *Batch) Take(page kv.Transfer) (kv.Progress, error) {
 		progress.Granted = true
 		s.owned, s.floor = s.owned.with(page.Move.Span), max(s.floor, page.Floor)
 		b.head.revision = max(b.head.revision, page.Revision)
+		for _, version := range page.Fenced {
+			b.fence(version)
+		}
 		b.saveSettings()
 	}
 	return progress, nil
