@@ -121,9 +121,12 @@ func (h *history) remind(_ context.Context, reminder kv.Reminder) (standing kv.S
 	if reminder.Since > standing.Stopwatch {
 		reminder.Since = 0 // An earlier process gave it.
 	}
-	// A new leader of the managers has no Since to give, but has recalled the last reminder.
-	last := h.evidence().Since
-	if reminder.Since = cmp.Or(reminder.Since, last); reminder.Since >= last {
+	// A new leader of the managers has no Since to give. Its reminder takes that of the last, so it must know as much.
+	last := h.evidence()
+	if reminder.Since == 0 && last.Seen.Shard == reminder.Seen.Shard && last.Seen.After(reminder.Seen) {
+		reminder.Seen = last.Seen
+	}
+	if reminder.Since = cmp.Or(reminder.Since, last.Since); reminder.Since >= last.Since {
 		h.reminders.latest.Store(&reminder)
 	}
 	h.tenure.extend(reminder.Granted)

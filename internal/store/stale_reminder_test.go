@@ -1,6 +1,11 @@
 package store
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/store/kv"
+)
 
 func TestALeaderThatWasPausedNeedsANewReminder(t *testing.T) {
 	const limit = uint64(staleAfter)
@@ -9,5 +14,15 @@ func TestALeaderThatWasPausedNeedsANewReminder(t *testing.T) {
 		if got := r.leastSince(step.now); got != step.want {
 			t.Errorf("%+v: got %d", step, got)
 		}
+	}
+}
+
+func TestAnUndatedReminderDoesNotUndoALaterOne(t *testing.T) {
+	var h history
+	later := kv.Mark{Shard: 1, Clock: 1, Time: 2}
+	must.Have(h.remind(t.Context(), kv.Reminder{Seen: later, Since: kv.Stopwatch()}))(t)
+	must.Have(h.remind(t.Context(), kv.Reminder{Seen: kv.Mark{Shard: 1, Clock: 1, Time: 1}}))(t)
+	if got := h.evidence().Seen; got != later {
+		t.Errorf("the rows are checked against %+v", got)
 	}
 }

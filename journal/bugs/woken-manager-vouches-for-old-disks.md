@@ -6,4 +6,6 @@
 - **Fix:** Each round of reminders first proves, by a majority, that its sender still leads. It repeats only stopwatches that were read before that proof.
 - **What failed:** The calls first shared that proof through a `sync.Once`. Simulated time stands still behind its mutex, so the store's simulation hung.
 - **Cost:** Four more rounds of messages a second among the managers.
-- **Test:** `TestADeposedManagerVouchesForNoDisk`.
+- **A hole, found by reading:** A leader's first reminder has no stopwatch, and took that of the last one. If it had lain in a socket, it replaced a later commit with its own. The server now keeps the later.
+  A verdict on a server's doubt is also sent only after a new proof of the lead.
+- **Tests:** `TestADeposedManagerVouchesForNoDisk`, and `TestAnUndatedReminderDoesNotUndoALaterOne`, which was seen to fail without the fix.

@@ -50,7 +50,7 @@ type inquiries struct {
 func (k *Keeper) answerDoubt(ctx context.Context, address string, doubt kv.Doubt, reminder kv.Reminder) {
 	const tries = 4
 	for try := 0; doubt != 0 && try < tries; try++ {
-		if reminder.Verdict = k.inquire(reminder.Seen.Shard, doubt); reminder.Verdict != nil {
+		if reminder.Verdict = k.inquire(reminder.Seen.Shard, doubt); reminder.Verdict != nil && k.stillLeads() {
 			_, _ = k.client.Remind(ctx, address, reminder) // The server asks again in the next round.
 			return
 		}
