@@ -5,4 +5,4 @@
 - **Cause:** By reading, the survivor still led when it was told of a later commit, so its log ended with a stop. The recovery committed that, and took it for a loss that nobody had accepted.
 - **Fix:** A recovery of a shard explains every stop of it that came before.
 - **Cost:** None.
-- **Test:** `TestLayouts/seed=14` of the simulation, when it is repeated.
+- **Test:** `TestARecoveryExplainsItsShardsEarlierStop`, which was seen to fail without the fix. `TestLayouts/seed=14` of the simulation showed it only when it was repeated.
