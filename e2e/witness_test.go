@@ -12,7 +12,9 @@ import (
 func TestARestartedShardWaitsForASilentMachine(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Machines: 2})
-	serves := func() bool { return send(fresh, http.MethodPost, c.Machines[0].Gateway+"/count/one").status == http.StatusOK }
+	serves := func() bool {
+		return send(fresh, http.MethodPost, c.Machines[0].Gateway+"/count/one").status == http.StatusOK
+	}
 	far := c.Machines[1]
 	restartWhile := func(silence func()) {
 		must.Eventually(t, "the shard serves", serves)
