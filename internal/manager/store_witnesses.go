@@ -18,9 +18,8 @@ func (r *leaderState) storeWitnesses(since clock.Time) (witnesses []storekeeper.
 	holders := slices.DeleteFunc(r.driver.Leases.Roster(), func(id control.Incarnation) bool {
 		return id == lease.Stranger || !r.driver.Leases.Leased(since, id)
 	})
-	restored := r.driver.Leases.Enrolled(lease.Stranger)
 	r.mu.Unlock()
-	mayTestify := possibleWitnesses(*r.inventory.listings.Load(), r.fleet.Snapshot(), restored)
+	mayTestify := possibleWitnesses(*r.inventory.listings.Load(), r.fleet.Snapshot())
 	for _, id := range holders {
 		if name := r.roster.name(id); name != "" && mayTestify(name, id) {
 			witnesses = append(witnesses, storekeeper.Witness{Name: name, Witness: r.roster.witness(id)})
@@ -30,8 +29,7 @@ func (r *leaderState) storeWitnesses(since clock.Time) (witnesses []storekeeper.
 }
 
 // possibleWitnesses returns a test that fails only for a node that is known to have ended, or to run release.Previous.
-// A log that has just been restored lists the machines of some earlier day, so it counts only those that have spoken.
-func possibleWitnesses(logged map[uint64]listing, snapshot fleet.Snapshot, restored bool) func(name string, id control.Incarnation) bool {
+func possibleWitnesses(logged map[uint64]listing, snapshot fleet.Snapshot) func(name string, id control.Incarnation) bool {
 	listings := maps.Clone(logged)
 	maps.Copy(listings, formerListings(logged, snapshot))
 	displaced := map[control.Incarnation]bool{}
@@ -50,7 +48,7 @@ func possibleWitnesses(logged map[uint64]listing, snapshot fleet.Snapshot, resto
 		l := listings[listingNumber(name)]
 		switch n, hasSpoken := spoken[name]; {
 		case !hasSpoken:
-			return displaced[id] || !l.Left && !restored
+			return displaced[id] || !l.Left
 		case n.Machine.Incarnation != id:
 			return displaced[id]
 		default:
