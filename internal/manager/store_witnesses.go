@@ -19,9 +19,18 @@ func (r *leaderState) storeWitnesses(since clock.Time) (witnesses []storekeeper.
 		return id == lease.Stranger || !r.driver.Leases.Leased(since, id)
 	})
 	r.mu.Unlock()
-	mayTestify := possibleWitnesses(*r.inventory.listings.Load(), r.fleet.Snapshot())
+	names, snapshot := map[control.Incarnation]string{}, r.fleet.Snapshot()
 	for _, id := range holders {
-		if name := r.roster.name(id); name != "" && mayTestify(name, id) {
+		names[id] = r.roster.name(id)
+	}
+	for _, n := range snapshot.Nodes {
+		if n.Up { // The log may have gone back to before its first lease.
+			names[n.Machine.Incarnation] = n.Machine.Name
+		}
+	}
+	mayTestify := possibleWitnesses(*r.inventory.listings.Load(), snapshot)
+	for id, name := range names {
+		if name != "" && mayTestify(name, id) {
 			witnesses = append(witnesses, storekeeper.Witness{Name: name, Witness: r.roster.witness(id)})
 		}
 	}
