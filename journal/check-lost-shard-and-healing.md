@@ -9,7 +9,7 @@ Two other tests that had failed once did fail again, with the race detector on o
 
 | Test | Failed | Cause |
 | --- | --- | --- |
-| `TestPostgresCancelledWaitIsNotSuccess` | 1 of 2 | One write waits while the test restarts, promotes and copies a database, which outlasted the client's 10 s. The test now sends a write again that was given up for that reason. It then passed 3 of 3 beside 14. |
+| `TestPostgresCancelledWaitIsNotSuccess` | 1 of 2 | One write waits while the test restarts, promotes and copies a database, which outlasted the client's 10 s. The test now sends it once more if it ended as unknown before the shard had served again for 2 s. A first repair excused any error after 10 s, and a review found that too weak. |
 | `TestConformance/embedded/limits` | 2 of 2 | With about a fifteenth of a core for three replicas, batches of the largest records took over their 2 s, and the client rightly ended with an unknown outcome. The test is unchanged. It took under 2.1 s in 8 runs at a load of 90 on twelve cores. |
 
 The outside check of healing ran once for 300 s, with seed 1, after [clients had become witnesses](bugs/old-disks-lose-writes-unnoticed.md).

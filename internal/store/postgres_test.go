@@ -15,6 +15,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/localpg"
 )
@@ -141,17 +142,13 @@ func TestPostgresCancelledWaitIsNotSuccess(t *testing.T) {
 
 	var written kv.Record
 	var won bool
+	var ended time.Time
 	wrote, read := make(chan error, 1), make(chan kv.Record, 1)
 	go func() {
-		// The failover may outlast the client's patience. A write that it has then given up may have been applied.
-		for w := (kv.Write{Key: key, Value: value}); ; w.Always = true {
-			began := time.Now()
-			var err error
-			if written, won, err = s.Swap(t.Context(), w); err == nil || time.Since(began) < kv.RetryTimeout {
-				wrote <- err
-				return
-			}
-		}
+		var err error
+		written, won, err = s.Swap(t.Context(), kv.Write{Key: key, Value: value})
+		ended = time.Now()
+		wrote <- err
 	}()
 	const cancelWaits = "SELECT count(pg_cancel_backend(pid)) > 0 FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
 	must.Pass(t, primary.Await(
@@ -174,7 +171,14 @@ func TestPostgresCancelledWaitIsNotSuccess(t *testing.T) {
 	standby.Crash()
 	must.Pass(t, standby.Start())
 	promote(t, standby)
-	if err := <-wrote; err != nil || !won {
+	other := c.store()
+	must.Eventually(t, "the shard serves again", func() bool { return confirms(t, other, time.Second) })
+	served, err := time.Now(), <-wrote
+	// Only a failover that outlasted the client's patience excuses a write that it has given up.
+	if errors.Is(err, outcome.ErrUnknown) && ended.Before(served.Add(2*time.Second)) {
+		written, won, err = s.Swap(t.Context(), kv.Write{Key: key, Value: value, Always: true})
+	}
+	if err != nil || !won {
 		t.Fatalf("won = %v, error = %v", won, err)
 	}
 	wantRecord(t, must.Have(s.Get(t.Context(), key))(t), written.Revision, string(value))
