@@ -95,12 +95,13 @@ func (w *Witness) await(ctx context.Context, holds func() bool) error {
 type Panel struct{ witnesses sync.Map }
 
 // Seat offers Op to a process, until the result is called. One that never asks for a question, as with release.Previous, is no witness.
-func (p *Panel) Seat(mux *rpc.Mux) (dismiss func()) {
+// Nor is one that is excused when the question comes.
+func (p *Panel) Seat(mux *rpc.Mux, excused func() bool) (dismiss func()) {
 	w := new(Witness)
 	Op.Handle(mux, func(ctx context.Context, answer Answer) (clock.Time, error) {
 		w.change(func() {
 			if !w.gone {
-				p.witnesses.Store(w, nil)
+				p.witnesses.Store(w, excused)
 			}
 		})
 		return w.Serve(ctx, answer)
@@ -115,9 +116,11 @@ func (p *Panel) Seat(mux *rpc.Mux) (dismiss func()) {
 func (p *Panel) Hear(ctx context.Context, all kv.Testimonies) error {
 	question := clock.Now()
 	var asked []*Witness
-	for key := range p.witnesses.Range {
-		asked = append(asked, key.(*Witness))
-		key.(*Witness).Since(question)
+	for key, excused := range p.witnesses.Range {
+		if w := key.(*Witness); !excused.(func() bool)() {
+			asked = append(asked, w)
+			w.Since(question)
+		}
 	}
 	for _, w := range asked {
 		if err := w.await(ctx, func() bool { return w.gone || w.latest.Question >= question }); err != nil {

@@ -13,10 +13,10 @@ import (
 func TestAPanelWaitsForEveryProcessThatRuns(t *testing.T) {
 	var panel Panel
 	seated := 0
-	seat := func(collect func(context.Context) (kv.Testimonies, error)) (dismiss func()) {
+	seat := func(excused bool, collect func(context.Context) (kv.Testimonies, error)) (dismiss func()) {
 		server, mux := new(rpc.Server), rpc.NewMux()
 		t.Cleanup(func() { server.Close() })
-		dismiss = panel.Seat(mux)
+		dismiss = panel.Seat(mux, func() bool { return excused })
 		server.Handle("node", nil, mux.Accept)
 		ours, theirs := net.Pipe()
 		go server.ServeConn(ours)
@@ -31,14 +31,16 @@ func TestAPanelWaitsForEveryProcessThatRuns(t *testing.T) {
 		})
 		return dismiss
 	}
-	panel.Seat(rpc.NewMux()) // One of the previous release never asks.
+	panel.Seat(rpc.NewMux(), nil) // One of the previous release never asks.
 	asked, woken, commit := make(chan struct{}), make(chan struct{}), kv.Mark{Shard: 7, Clock: 1, Time: 2}
-	seat(func(context.Context) (kv.Testimonies, error) {
+	seat(false, func(context.Context) (kv.Testimonies, error) {
 		close(asked)
 		<-woken
 		return kv.Testimonies{commit.Shard: {Commits: []kv.Mark{commit}}}, nil
 	})
-	exit := seat(func(context.Context) (kv.Testimonies, error) { return nil, context.Canceled })
+	silent := func(context.Context) (kv.Testimonies, error) { return nil, context.Canceled }
+	seat(true, silent)
+	exit := seat(false, silent)
 	go func() {
 		<-asked
 		exit()

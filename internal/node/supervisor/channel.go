@@ -65,7 +65,13 @@ func (s *Supervisor) openChannel(conn net.Conn, p *process, version func() contr
 		return control.None{}, nil
 	})
 	control.Admit.Handle(mux, s.admit)
-	c.dismiss = s.Witnesses.Seat(mux)
+	// Before its cut a process has answered no request, and the throttle may leave it no time to testify.
+	c.dismiss = s.Witnesses.Seat(mux, func() bool {
+		number := version()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return s.versions[number] != nil && s.awaitsCut(s.versions[number])
+	})
 	failure.Send.Handle(mux, func(_ context.Context, records []failure.Record) (struct{}, error) {
 		for _, r := range records {
 			s.config.Logs.Failures.Add(r)
