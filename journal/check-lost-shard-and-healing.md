@@ -14,3 +14,6 @@ Two other tests that had failed once did fail again, with the race detector on o
 
 The outside check of healing ran once for 300 s, with seed 1, after [clients had become witnesses](bugs/old-disks-lose-writes-unnoticed.md).
 Of its requests, 172,398 were done, 795 refused and 2,702 unknown. None was wrong, and every register was read back.
+
+`TestACopyOutlivesAChangeOfLeader` failed once on a starved host, where its copy began again. By reading, one slow dial to the former leader was enough for that, so a replica now dials three times.
+That failure was not repeated, so the cause is presumed. A copy from a source that has fallen silent begins again two dials later.

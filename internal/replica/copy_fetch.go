@@ -125,7 +125,12 @@ func (g *Group) openCopy(ctx context.Context, leader string, begun statedb.Listi
 }
 
 func (g *Group) askForCopy(ctx context.Context, source, id string) (*rpc.Conn, statedb.Listing, error) {
+	// A busy host may miss one dial, and a copy whose source seems to have stopped begins again.
+	const redials = 2
 	conn, err := g.dial(source)
+	for try := 0; err != nil && id != "" && try < redials && ctx.Err() == nil; try++ {
+		conn, err = g.dial(source)
+	}
 	if err != nil {
 		return nil, statedb.Listing{}, err
 	}
