@@ -114,11 +114,11 @@ func TestTheLeaderPrintsNoArgumentOfACommand(t *testing.T) {
 			t.Errorf("an admin reads %s", entries)
 		}
 		c.stops[c.addresses[0]]()
-		files := must(filepath.Glob(filepath.Join(c.dirs[c.addresses[0]], "*", "*", "*")))(t)
-		for _, path := range append(files, output.Name()) {
-			if text, _ := os.ReadFile(path); strings.Contains(string(text), password) { // A directory has no text.
-				t.Errorf("%s has a password that was given as an argument", path)
+		for _, dir := range []string{c.dirs[c.addresses[0]], filepath.Dir(output.Name())} {
+			if filesWith(dir, "deploy ") == nil {
+				t.Errorf("no file in %s has the command", dir)
 			}
+			c.equal(filesWith(dir, password), []string(nil))
 		}
 	})
 }

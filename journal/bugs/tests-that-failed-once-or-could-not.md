@@ -14,3 +14,7 @@ A model listed these from the journal. The findings are model-labelled, and all 
 | `TestEveryStepIsSafeAndTheMoveEnds` | Its skip only discarded a draw, but it would have passed if every move were stuck. About half are. | It draws until the modules are packed, and some move must arrive. |
 
 The failures of `TestLoseAShardAndRestoreTheStore` and `TestADeployWaitsOutAnOverload` are still only presumed to come from starved cores.
+
+A later attempt on `TestRepliesDroppedBehindAProxyThatRetries` had the gateways log each refusal. The test's own abandoned first tries make the first gateway begin to refuse at once, several times in a run, with no added
+load on a busy host. On a starved core that gateway then refuses requests, but the test drops those replies. It fails only if the second gateway refuses, and that one never did, in nine runs with up to 60 spinners on one core.
+So the cause of that refusal is still presumed.
