@@ -16,6 +16,7 @@
   A flag that ends a contest in place would let a slip in the rehearsal silence the real backup.
 - **A hole in the first version:** A leader that could not sign its chain did nothing, so a full target was never pruned. `TestALeaderCanPruneATargetThatTakesNothing` covers that.
 - **Another:** [Restored managers missed a lost shard's chain](restored-managers-miss-lost-shards-chain.md).
+- **A third, by reading:** Old disks that awaited their verdict counted as serving, which contested the target. `TestAForkIsNotJudgedWhileItsShardIsInDoubt` failed without its fix.
 - **The same cause:** A model found that a stray shard which woke put the real cluster in an earlier turn, and so hid a part of its history. A stray now changes no history (`TestRestoresOfALostClusterContestNothing`).
 - **What is no fork:** A clone from the original's very last disks is a restart, unless the original runs again. So is a clone of the managers that restores the store once the original is wholly lost.
 - **Test:** `TestASnapshotFromBeforeARestoreHidesNothing` and the rest of its file, `TestAContestedBackupIsAProblemAndGoesOnUnpruned` and `TestAShardLeavesAChainThatACopyOfItHasEntered`.

@@ -82,7 +82,8 @@ func (h BackupHistory) Follow(topology *Topology, plan Instant, cluster, line ui
 	known, changed := BackupHistory{Former: h.all()}, len(h.Chains) > len(shards)
 	for _, i := range shards {
 		in, p := topology.Shards[i], topology.Shards[i].Backup
-		if !p.Joined || p.Plan != plan {
+		mayYetStop := in.Doubtful && in.Serves() && p.Fork.Chain != "" && !h.Has(p.Chain)
+		if !p.Joined || p.Plan != plan || mayYetStop {
 			continue
 		}
 		next.Chains, changed = append(next.Chains, p.Chain), changed || !h.Writes(p.Chain)

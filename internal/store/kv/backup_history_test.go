@@ -1,0 +1,15 @@
+package kv
+
+import "testing"
+
+func TestAForkIsNotJudgedWhileItsShardIsInDoubt(t *testing.T) {
+	t.Parallel()
+	m := &Map{Shards: [][]string{{"server"}}}
+	progress := BackupProgress{Chain: "second", Joined: true, Fork: Fork{Chain: "first", Instant: 5, Generation: 1}}
+	topology := &Topology{Map: m, Shards: []Inspection{{Settings: Settings{Map: m}, Backup: progress, Doubtful: true}}}
+	h := BackupHistory{Chains: []string{"first"}}.Follow(topology, 0, 0, 1)
+	topology.Shards[0].Stopped = true
+	if h = h.Follow(topology, 0, 0, 2); !h.Writes("second") || h.Left("first").Forked != 0 {
+		t.Errorf("a shard that stopped and never served has the history %+v", h)
+	}
+}
