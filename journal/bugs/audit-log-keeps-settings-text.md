@@ -13,3 +13,4 @@ needs [the former one](new-credentials-blank-audit-log.md) to read them. The tes
 The leader's own output had them too, and so did the servers' words for a request, such as `drain "NAME"`. Those words are now encrypted from their first name on, and the output
 leaves out every argument. So the copy that outlasts a restore says who gave which command, but not for which machine.
 `TestTheLeaderPrintsNoArgumentOfACommand` was an expected failure before that.
+It passed 20 times under load.

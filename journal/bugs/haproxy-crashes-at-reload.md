@@ -16,4 +16,4 @@ on its kept connections went by the health of that moment, for up to 25 hours.
 HAProxy now checks its own socket, and keeps no client's connection while that is gone. A replaced process passes reads to its successor too. The cost is that after a soft stop with no
 successor, the first reads on kept connections get a 503 as well.
 
-Tests: `TestHAProxyServesOnAfterAReloadThatCouldNotBind` and `TestAReplacedHAProxyGoesByItsSuccessorsHealthChecks`. Both were seen to fail without the fix.
+Tests: `TestHAProxyServesOnAfterAReloadThatCouldNotBind` and `TestAReplacedHAProxyGoesByItsSuccessorsHealthChecks`. Both were seen to fail without the fix, and passed 20 times under load.

@@ -5,4 +5,4 @@
 - **Cause:** HAProxy takes a client's close for a half-close, and keeps the gateway's connection open.
 - **Fix:** The file has `option abortonclose`.
 - **Cost:** A client that half-closes has its request cancelled, as it has at the gateway itself.
-- **Test:** `TestProxiesPassOnThatAClientHasHungUp`. It was seen to fail without the fix.
+- **Test:** `TestProxiesPassOnThatAClientHasHungUp`. It was seen to fail without the fix, and passed 20 times under load.

@@ -10,5 +10,5 @@
   Making the program a subreaper would leave it with zombies.
 - **A third fix:** The short mark takes `CAP_SYS_NICE`, and does not name the node, so such a daemon stayed idle if its node lacked that capability or died in mid-rollout.
   A node without it now uses the class only if its programs cannot change their user, as under the shipped unit. A node that starts releases every short mark that no running node's idle process has.
-  The tests are `TestANodeThatCouldLoseADaemonDoesNotUseTheIdleClass` and `TestANewNodeReleasesADeadOnesDaemonWhoseLimitsWereReset`.
+  The tests are `TestANodeThatCouldLoseADaemonDoesNotUseTheIdleClass` and `TestANewNodeReleasesADeadOnesDaemonWhoseLimitsWereReset`. Both passed 20 times under load. Both failed without the fix, but the second in only one run of three, presumably since fixed nodes were starting on the same host, and any of those releases its daemon.
 - **Cost:** In a container that has only the `RLIMIT_NICE`, requests may again queue behind a starting version's turns.

@@ -5,4 +5,4 @@
 - **Cause:** The arguments are sealed, and only settings were sealed again under the new key.
 - **Fix:** A leader that has the former credential seals the audit log and the history's quotes again, 20 entries to a commit.
 - **Cost:** A full log takes 5,000 commits in the background. The managers must keep the flag until then.
-- **Test:** `TestTheAuditLogOutlastsAChangeOfCredentials`. It was seen to fail without the fix.
+- **Test:** `TestTheAuditLogOutlastsAChangeOfCredentials`. It was seen to fail without the fix, and passed 20 times under load.

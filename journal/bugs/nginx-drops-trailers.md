@@ -5,4 +5,4 @@
 - **Cause:** nginx 1.22 drops the trailers of an HTTP/1.1 upstream.
 - **Fix:** The file tells the gateway so, in a header. The gateway then answers `unknown` with the cause, or breaks the stream, if the handler has set a trailer. One that is only declared does no harm.
 - **Cost:** A program that always sets a trailer fails behind nginx, even if no client reads it. Its operator can take the header out of the file.
-- **Test:** `TestNoResponseEndsCleanlyWithoutItsTrailers`. It was seen to fail without the fix.
+- **Test:** `TestNoResponseEndsCleanlyWithoutItsTrailers`. It was seen to fail without the fix, and passed 20 times under load.

@@ -10,3 +10,4 @@
 
 At first the deed was only printed, and was lost if its server stopped. `TestAReadWithoutManagersIsAuditedThoughItsServerRestarts` showed that as an expected failure, and now passes.
 `TestUnloggedDeedsOutlastRestartsAndATornLine` and `TestADeedThatCanBeNeitherLoggedNorKeptIsRefused` test the file.
+Each passed 20 times under load.

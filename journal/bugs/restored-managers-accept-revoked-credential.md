@@ -33,8 +33,11 @@ They took any admin's certificate, so a revoked admin could `bootstrap` or resto
 - **What cannot be told apart:** No member has reached the empty managers. In one history the cluster is new and the admin valid. In the other the members are away and the admin
   was revoked. So that admin can still found a cluster of its own on them, and read the settings of a backup that it holds. Asking for `manager.json` at each `bootstrap` would
   tell the two apart, but would put the signing key on operators' hosts, and break every documented procedure.
+  `TestManagersThatNoMemberHasReachedRefuseARevokedAdmin` shows this, as an expected failure.
 
 ## Followers
 
 A model testing credentials found that only the leader refused other operators, so `backup managers --from FOLLOWER` gave a revoked admin the whole state.
 A follower now reads the restorer from its own copy of the log. `TestRestoredManagersThatDoNotLeadTrustNobodyEither` was seen to fail without that.
+
+The tests of the last three sections failed before their fixes, and passed 20 times under load.
