@@ -8,3 +8,5 @@
   It keeps its disk, which may be the only copy. Nor does such a replica campaign, except in a ballot of every member.
 - **Cost:** If a `recover` is interrupted in its ballot, and a member that it named then returns, the group needs every member or another `recover`.
 - **Tests:** `TestAReplicaThatARecoveryLeftOutAcknowledgesOnlyWhatItShares` and `TestAReplicaThatOnlyHearsOfARecoveryLeadsOnlyByABallot`. On real processes, the steps that `status` gave brought the group back.
+
+The tests of the latest fix were seen to fail without it, and passed 20 times with the race detector on a busy host.

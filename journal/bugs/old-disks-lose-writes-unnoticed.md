@@ -38,3 +38,5 @@ The silent witness has `TestOldDisksDoNotServeWhileTheirOnlyWitnessIsCutOff`, `T
 `TestAServerThatRanOnDoubtsAMajorityThatRestarted` and, on real processes, `TestARestartedShardWaitsForASilentMachine`.
 
 **Expected failure.** `TestOldDisksDoNotServeOnceTheirOnlyWitnessHasDied` shows what cannot be noticed.
+
+The tests of the latest fix were seen to fail without it, and passed 20 times with the race detector on a busy host. The one on real processes was only run with the fix, three times.

@@ -12,7 +12,7 @@ var pastPositions = strings.Repeat("\xff", kv.MaxPosition+1)
 
 // entries answers kv.StepRange.
 func (v *View) entries(r *kv.Request) (answer kv.Answer) {
-	if r.Fenced(v.settings.floor) {
+	if v.settings.refuses(&r.Write) {
 		return kv.Answer{Status: kv.Fenced}
 	}
 	group, _ := r.Key.SplitEntry()
