@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/placewell/placewell"
 	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/placewelltest"
 	"github.com/placewell/placewell/state"
@@ -84,6 +85,9 @@ func TestAModulesFirstFailureRefusesNoGoroutineOfAnEarlierCall(t *testing.T) {
 			wrong = <-hand(func() error { return putA(context.WithoutCancel(earlier)) })
 		}), ""), "done 200")
 	}
+	if wrong != nil {
+		wantMistakeNamed(t, wrong, placewell.ErrRefused)
+	}
 	knownbug.Expect(t, "later-call-refuses-detached-write", wrong)
 }
 
@@ -111,6 +115,9 @@ func TestAScansWaitsForLocksDoNotAddUp(t *testing.T) {
 			return nil
 		}
 		wantError(t, sideBySide(append(all, inTurn(pause(1), scan))...)(ctx), nil)
+		if wrong != nil {
+			wantError(t, wrong, context.DeadlineExceeded)
+		}
 		knownbug.Expect(t, "scan-waits-for-each-lock", wrong)
 	})
 }
