@@ -158,6 +158,14 @@ func startedByRuntime(trace goroutine.Trace) bool {
 	})
 }
 
+// AwaitDetached is Settle for a process whose calls may never end. It waits only for the detached goroutines.
+func (a *Agent) AwaitDetached() {
+	d := &a.workload.detached
+	for look := d.beginLook(); !d.tryShut(look); {
+		time.Sleep(quietFor)
+	}
+}
+
 // beginLook returns the number of a new look.
 func (d *detachedWork) beginLook() uint32 {
 	d.deadline()

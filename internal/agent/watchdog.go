@@ -259,6 +259,18 @@ func (w *Watchdog) Withdrawn() bool {
 	return w.withdrawn
 }
 
+// HasLeaks reports whether some call that is under way has leaked.
+func (w *Watchdog) HasLeaks() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, s := range w.subjects {
+		if s.leaked > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // OnlyLeakedCalls reports whether every call from another process that is still under way has leaked.
 func (w *Watchdog) OnlyLeakedCalls() bool { return w.LiveCalls() == 0 }
 

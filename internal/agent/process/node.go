@@ -322,13 +322,9 @@ func (m *member) sendProfile() {
 func (m *member) stop() error {
 	m.applying <- struct{}{}
 	m.agent.Drain()
-	sick := m.watchdog.Sick() != nil
-	<-unlessLeaked(sick, m.watchdog.OnlyLeakedCalls, func() {
+	closed := stopInOrder(m.agent, m.watchdog, func() {
 		_ = m.server.Shutdown(context.Background()) // it fails only if its ctx ends
-		m.agent.AwaitAttempts()
-		m.agent.Settle()
-	})
-	closed := unlessLeaked(sick, m.watchdog.OnlyLeakyModules, func() {
+	}, func() {
 		m.sendProfile()
 		m.sendFailures()
 		m.agent.Stop()
