@@ -19,7 +19,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
-	"github.com/placewell/placewell/internal/agent/garbage"
+	"github.com/placewell/placewell/internal/base/garbage"
 	"github.com/placewell/placewell/internal/base/logqueue"
 	"github.com/placewell/placewell/internal/base/metrics"
 	"github.com/placewell/placewell/internal/base/release"
@@ -272,7 +272,7 @@ func storeCommand() *cobra.Command {
 			blocklist.Serve(server)
 			server.Witness = witness.See
 		}
-		garbage.Limit() // Most of a large shard's heap is its filter of keys, which has no pointers.
+		garbage.LimitStore() // Most of a large shard's heap is its filter of keys, which has no pointers.
 		return m.runReplica(cmd.Context(), shardDir, *replicas, dialer, func(ctx context.Context, group []string, agent *presence.Agent) error {
 			return store.Run(ctx, store.Config{
 				Dir: filepath.Join(m.Dir, shardDir), Listener: m.listener, Address: m.address, Replicas: group, Postgres: database,

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/placewell/placewell/internal/agent/garbage"
+	"github.com/placewell/placewell/internal/base/garbage"
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/control"
 )

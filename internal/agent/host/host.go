@@ -18,7 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/placewell/placewell/internal/agent/garbage"
+	"github.com/placewell/placewell/internal/base/garbage"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
 )

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/placewell/placewell/internal/agent/garbage"
+	"github.com/placewell/placewell/internal/base/garbage"
 	"github.com/placewell/placewell/internal/base/sleep"
 )
 

@@ -16,9 +16,9 @@ import (
 
 	"github.com/placewell/placewell/internal/agent"
 	"github.com/placewell/placewell/internal/agent/decl"
-	"github.com/placewell/placewell/internal/agent/garbage"
 	"github.com/placewell/placewell/internal/agent/growth"
 	"github.com/placewell/placewell/internal/agent/settings"
+	"github.com/placewell/placewell/internal/base/garbage"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/failure"

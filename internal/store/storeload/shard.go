@@ -19,6 +19,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/garbage"
 	"github.com/placewell/placewell/internal/store"
 	"github.com/placewell/placewell/internal/store/archive"
 	"github.com/placewell/placewell/internal/store/kv"
@@ -58,6 +59,7 @@ func serve(ctx context.Context) error {
 		}
 		defer pprof.StopCPUProfile()
 	}
+	garbage.LimitStore() // as the store command does
 	// Only a restore ends a server that has not been signalled, and it then starts empty.
 	for socket := os.NewFile(3, "listener"); err == nil && ctx.Err() == nil; {
 		err = errors.Join(os.RemoveAll(o.Dir), o.run(ctx, credential, socket))

@@ -8,6 +8,7 @@ package garbage
 
 import (
 	"context"
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -21,6 +22,8 @@ import (
 const (
 	// roomPerCore is the least room that is left for garbage, unless Go would leave less.
 	roomPerCore = 32 << 20
+	// storeCores is how many cores' room a store server gets at most.
+	storeCores = 2
 	// mostTouched bounds Touch where the operator has allowed very much garbage.
 	mostTouched    = 256 << 20
 	defaultPercent = 100
@@ -40,24 +43,29 @@ func read(name string) uint64 {
 }
 
 // Limit adjusts GOGC after each collection, unless the operator or the program sets it.
-func Limit() {
+func Limit() { limit(math.MaxInt) }
+
+// LimitStore is Limit for a store server, whose memory is sized without regard to its cores.
+func LimitStore() { limit(storeCores) }
+
+func limit(mostCores int) {
 	if os.Getenv("GOGC") == "" {
-		adjust(defaultPercent)
+		adjust(defaultPercent, mostCores)
 	}
 }
 
-func adjust(current uint64) {
+func adjust(current uint64, mostCores int) {
 	if read("/gc/gogc:percent") != current {
 		return
 	}
 	// A change stops the world, so small ones are not made.
-	wanted := percent(read("/gc/heap/live:bytes"), read("/gc/scan/total:bytes"), processor.Allowed())
+	wanted := percent(read("/gc/heap/live:bytes"), read("/gc/scan/total:bytes"), min(processor.Allowed(), mostCores))
 	if wanted > current || 3*wanted < 2*current {
 		current = withMargin(wanted)
 		debug.SetGCPercent(int(current))
 	}
 	// A pointer keeps the object from sharing a block with others that live on.
-	runtime.AddCleanup(new(*byte), adjust, current)
+	runtime.AddCleanup(new(*byte), func(current uint64) { adjust(current, mostCores) }, current)
 }
 
 func withMargin(percent uint64) uint64 { return min(percent+percent/4, defaultPercent) }

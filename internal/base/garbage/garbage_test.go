@@ -54,3 +54,15 @@ func TestLimitFollowsTheHeapUntilTheProgramChooses(t *testing.T) {
 	rounds := 0
 	collectUntil(func(percent uint64) bool { rounds++; return percent == 7 && rounds > 10 })
 }
+
+func TestAStoresRoomDoesNotGrowWithItsCores(t *testing.T) {
+	t.Setenv("GOGC", "")
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(32))
+	defer debug.SetGCPercent(debug.SetGCPercent(defaultPercent))
+	table := make([]byte, 512<<20)
+	runtime.GC()
+	if LimitStore(); read("/gc/gogc:percent") > 20 {
+		t.Errorf("GOGC is %d", read("/gc/gogc:percent"))
+	}
+	runtime.KeepAlive(table)
+}
