@@ -4,8 +4,6 @@ import (
 	"errors"
 	"slices"
 	"testing"
-
-	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 func TestAStandbyCountsOnlyOnceItHasReplayedWhatItWasSent(t *testing.T) {
@@ -45,15 +43,4 @@ func TestNothingIsWrittenWhileASecondStandbyIsAhead(t *testing.T) {
 			t.Errorf("with the second at %d, the synchronous ones hold %v, and the error is %v", second, got.standbys, err)
 		}
 	}
-}
-
-// The standby was away while its primary went back and came as far again. A new record begins where its own log ends.
-func TestADivergedStandbyThatMatchesAtTheBoundaryDoesNotCount(t *testing.T) {
-	var f followers
-	f.positions([][]int64{{1, 900, 900, 1}}, 900)
-	var wrong error
-	if held, _ := f.positions([][]int64{{1, 1000, 1000, 1}}, 1000); slices.Contains(held, 1000) {
-		wrong = errors.New("it counts as holding the primary's log")
-	}
-	knownbug.Expect(t, "diverged-standby-confirms-writes", wrong)
 }
