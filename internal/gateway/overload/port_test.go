@@ -31,13 +31,13 @@ func (d *door) dial(span time.Duration, rate float64, late time.Duration, satura
 func TestAMachineThatIsFarBehindLetsInAlmostNoConnection(t *testing.T) {
 	for late, most := range map[time.Duration]float64{300 * time.Millisecond: 120, 3 * time.Second: 15} {
 		d := flooded()
-		d.dial(time.Second, 12_000, late, true)
+		d.dial(100*time.Millisecond, 12_000, late, true)
 		for _, saturated := range []bool{true, false} {
 			if answered := d.dial(time.Second, 12_000, late, saturated); answered > most || answered < most/2 {
 				t.Errorf("%v behind, with saturated set to %t, it answers %.0f of 12,000", late, saturated, answered)
 			}
 		}
-		if _, _, throttled := d.run(2*time.Second, 0, time.Second); throttled > 100 || d.gate.Watchful(d.now) {
+		if _, _, throttled := d.run(2*time.Second, 0, time.Second); throttled < 50 || throttled > 100 || d.gate.Watchful(d.now) {
 			t.Errorf("once the flood had ended, it ignored some at %d readings of 200", throttled)
 		}
 	}
