@@ -1,6 +1,7 @@
 # Overload: ending a flood
 
 This continues [overload-echoes](overload-echoes.md), and replaces its patch with [a fix](bugs/refusals-outlast-a-flood.md).
+**Its rule for the port is superseded** by [overload-dials](overload-dials.md), which also found a flaw in the shorter runs here.
 **The `overload` check of `.ci/faults` still fails.** Service often comes back sooner after a collapse. But a burst of 3× still causes one, 2× sometimes does, and a lease can still be lost.
 
 All runs had ten cores to themselves, on a busy virtual machine. Its host took up to 15% of a loaded machine's core, except where we say more, and up to half of the clients' cores.

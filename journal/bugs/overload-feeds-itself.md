@@ -34,4 +34,10 @@ now ends in 23 s, and no lease is lost. What remains is the case in which the at
 In the test's model, nothing of the gateway's is left to blame. By the burst's end, the attempts have put the processor 3.5 s in debt, and it does no work for 25 s more.
 Each request is held for as long as its client allows, and so comes up to four times. That costs 1.6 requests' work, where serving it costs 1.4. Only clients that retry less, or a proxy, can end it.
 
+No gateway that keeps the manual's wait of at most 3.5 s can pass that test. The burst's first attempts take 0.74 of the processor, so at least six requests in seven go unserved, and each comes three times or more.
+That leaves the processor about 8 s in debt 7 s after the burst. The later attempts take 0.77 of it, so it can do no work for over 30 s more, and the test allows 13.
+Holding a request for its client's whole 10 s would pass. But a client with the manual's timeout of 4 s, which looks the same until it leaves, would then get an unknown outcome in place of a refusal.
+
+[The latest entry](../overload-dials.md) has what real processes now do, and when a lease is still lost.
+
 **Test.** `TestAFleetWithNoCPUToSpareRecoversFromRetries` is expected to fail. It shows the lasting refusals. No test shows the lost leases, which need real packets.

@@ -9,6 +9,7 @@
   4. A slow route's limit took seconds to regrow. Its clients left, which began another hurry.
 - **Fix:** The share of handshakes that the port answers now follows their lateness, down to 1%, and rises again over 1.4 s. It falls below a tenth only while over a hundred a second get in, and not on cores that are half idle. After a flood, while clients have idle connections, the gateway goes by the requests that arrive.
   Once those are back to what it carried, it ends the hurry and lifts the limits, and late handshakes begin no new one.
+  The rule for the port [has since been replaced](flooded-port-opens-by-itself.md).
 - **Cost:** Two comparisons and an addition for each request. For 30 s after a flood, a second storm from a client with no idle connections may be met only when packets are 400 ms late, if other clients have many.
 - **What remains:** [The collapse itself](overload-feeds-itself.md).
 - **Tests:** `TestIgnoredHandshakesThatComeBackRefuseNobody`, `TestALimitFromAFloodEndsWhenTheLoadFalls` and `TestAMachineThatIsFarBehindLetsInAlmostNoConnection` failed without the fix.
