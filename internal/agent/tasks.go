@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/placewell/placewell/internal/agent/decl"
 	"github.com/placewell/placewell/internal/agent/host"
@@ -64,10 +65,15 @@ func RunTasks(ctx context.Context, kind *task.Kind, method *decl.Method) {
 	runner.Run(ctx)
 }
 
-// AwaitAttempts returns once the last attempt at a task has ended. It is for after Drain.
+// AwaitAttempts returns once the last attempt at a task has ended, or counts as lost. It is for after Drain.
 func (a *Agent) AwaitAttempts() {
-	for ended := a.runners.ended.Next(); a.runners.oldest() != 0; ended = a.runners.ended.Next() {
-		<-ended
+	var longest time.Duration
+	for kind := range a.runners.places.Range {
+		longest = max(longest, kind.(*task.Kind).LostAfter())
+	}
+	giveUp := time.Now().Add(longest)
+	for ended := a.runners.ended.Next(); a.runners.oldest() != 0 && time.Now().Before(giveUp); ended = a.runners.ended.Next() {
+		sleep.AtMost(context.Background(), time.Until(giveUp), ended)
 	}
 }
 

@@ -23,6 +23,9 @@ const (
 	restAfterRefusal = time.Second
 )
 
+// LostAfter returns how long after its claim an attempt counts as lost.
+func (k *Kind) LostAfter() time.Duration { return startWithin + k.Timeout + reportWithin }
+
 var errLost = errors.New("its attempt may have run, but never reported its end; its process died, hung or lost the store")
 
 // An attempt takes a task from its claim to its next state. It begins with one of its runner's places.
