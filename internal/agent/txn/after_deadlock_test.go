@@ -27,9 +27,6 @@ func TestASecondTakeIsNoDeadlock(t *testing.T) {
 	withAccounts(t, func(ctx context.Context, t *testing.T) {
 		give := func(ctx context.Context) error { return space.Give(ctx, "hold", 1) }
 		take := func(ctx context.Context) error { return space.Take(ctx, "hold", 1) }
-		from := func(start int, steps ...step) step {
-			return inTurn(pause(start), func(ctx context.Context) error { return state.Atomically(state.Outside(ctx), inTurn(steps...)) })
-		}
 		wantError(t, give(ctx), nil)
 		wantError(t, sideBySide(from(0, give, pause(500)), from(5, pause(20), addTo(0)), from(10, addTo(0), take, take))(ctx), nil)
 
@@ -46,4 +43,23 @@ func TestASecondTakeIsNoDeadlock(t *testing.T) {
 		wantError(t, sideBySide(from(0, give, pause(2000)), from(0, takeFive, pause(20), takeFive, inTime), from(5, takeFive, takeFive))(ctx), state.ErrAborted)
 		wantSpace(ctx, t, "hold", 1)
 	})
+}
+
+func TestAWaitThatHasEndedIsNoDeadlock(t *testing.T) {
+	withAccounts(t, func(ctx context.Context, t *testing.T) {
+		give := func(ctx context.Context) error { return space.Give(ctx, "hold", 1) }
+		take := func(ctx context.Context) error { return space.Take(ctx, "hold", 1) }
+		// The first taker waits for 100 ms, and then only sleeps. The second waits later, for another give.
+		err := sideBySide(from(0, give, give, pause(100)), from(1, take, pause(900)), from(150, give, pause(500)),
+			from(200, pause(20), addTo(0)), from(210, addTo(0), take, take))(ctx)
+		if err != nil {
+			wantError(t, err, state.ErrAborted)
+		}
+		knownbug.Expect(t, "ended-wait-counts-as-deadlock", err)
+	})
+}
+
+// from starts a transaction of its own at the given time.
+func from(start int, steps ...step) step {
+	return inTurn(pause(start), func(ctx context.Context) error { return state.Atomically(state.Outside(ctx), inTurn(steps...)) })
 }
