@@ -54,6 +54,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [overload-handshakes](overload-handshakes.md) | Where a storm's CPU goes, handshakes as its signal, and turns for TLS |
 | [overload-echoes](overload-echoes.md) | Why refusals return after a burst, and a cure that was not shown to be better |
 | [overload-floods](overload-floods.md) | Where a collapse's CPU goes, and how a flood now ends |
+| [overload-dials](overload-dials.md) | Counting dials, pools that stay stuck, and why 3× still fails |
 | [load-balancer](load-balancer.md) | Keeping HAProxy to the plan, and entering at a key's owner |
 | [express-lane](express-lane.md) | Plain HTTP/1.1 without net/http, and handing it the rest |
 | [gateway-cost](gateway-cost.md) | What a request touches in its gateway on real machines, and how much of that could go |
