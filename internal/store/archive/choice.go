@@ -99,6 +99,11 @@ func (all histories) openTo(own note, cluster uint64) []note {
 		return later.Line == earlier.Line || own.knows(later) || later.Line == own.Line && own.knows(earlier)
 	})
 	if _, noted := named(all.notes, own.name); !noted || own.Cluster != cluster {
+		// A note of their identity that they do not know is a clone's, as at a target that they have left, unless their log is old.
+		if cluster != 0 && slices.ContainsFunc(open, func(n note) bool { return n.Cluster == cluster && !own.knows(n) }) {
+			known := histories{objects: all.objects, notes: all.past(own)[1:]}
+			return distinct(append(known.heads(), open...))
+		}
 		return open
 	}
 	if slices.ContainsFunc(all.notes, func(later note) bool { return later.Cluster == cluster && all.succeeds(later, own) }) {

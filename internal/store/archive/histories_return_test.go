@@ -19,3 +19,15 @@ func TestAShardThatIsResumedFromItsFormerDisksHidesNoHistory(t *testing.T) {
 	s.shards[0] = former
 	s.ship(3, 8).wantFrom("", s, 80)
 }
+
+func TestAFormerTargetGivesNoClonesRecordsUnasked(t *testing.T) {
+	t.Parallel()
+	original := found(t, 1)
+	left, former := original.clone(), original.history
+	original.history = inDirectory(t)
+	original.replaceShards().ship(4, 5)
+	left.clone().restore("").ship(4, 9)
+	original.history = former
+	original.wantRefused()
+	original.wantFrom(left.name(), left, 30)
+}
