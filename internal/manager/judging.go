@@ -11,6 +11,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/manager/judge"
+	"github.com/placewell/placewell/internal/manager/quotes"
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/manager/rollout"
 )
@@ -256,6 +257,6 @@ func (r *leaderState) conclude(version control.Version, verdict judge.Verdict) e
 			next = state.Judged(string(judge.Bad), fmt.Sprintf("%s; it cannot be rolled back: %v", verdict.Text, err), true)
 		}
 	}
-	r.Logger.Info("verdict", "version", version, "result", verdict.Result, "evidence", verdict.Text)
+	r.Logger.Info("verdict", "version", version, "result", verdict.Result, "evidence", quotes.Omit(verdict.Text))
 	return r.advance(next, added)
 }

@@ -122,3 +122,20 @@ func TestTheLeaderPrintsNoArgumentOfACommand(t *testing.T) {
 		}
 	})
 }
+
+func TestTheLeaderPrintsNoWordsOfAProgram(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		dir := t.TempDir()
+		output := must(os.Create(filepath.Join(dir, "output")))(t)
+		t.Cleanup(func() { output.Close() })
+		c := newCluster(t, 1, shortLease)
+		c.printed = output
+		c.startManager(c.addresses[0])
+		c.ok(c.Bootstrap(t.Context()))
+		c.join(1)
+		if reason := c.deploy("bad", build(5, failsToStart)).Reason; !strings.Contains(reason, "no database") || filesWith(dir, "dropped") == nil {
+			t.Fatalf("the build was not dropped for its module, but with %q", reason)
+		}
+		c.equal(filesWith(dir, "no database"), []string(nil))
+	})
+}

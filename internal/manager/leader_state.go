@@ -20,6 +20,7 @@ import (
 	"github.com/placewell/placewell/internal/manager/evacuation"
 	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/manager/planner"
+	"github.com/placewell/placewell/internal/manager/quotes"
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/manager/rollout"
 	"github.com/placewell/placewell/internal/manager/storekeeper"
@@ -277,7 +278,7 @@ func (r *leaderState) advance(next *rollout.State, added *control.Release) error
 	r.changed.Ring()
 	for _, now := range next.Rollouts {
 		if now.Phase != before.Find(now.ID).Phase {
-			r.Logger.Info("rollout", "version", now.Version, "phase", now.Phase, "reason", now.Reason)
+			r.Logger.Info("rollout", "version", now.Version, "phase", now.Phase, "reason", quotes.Omit(now.Reason))
 		}
 	}
 	return nil
