@@ -92,3 +92,54 @@ The other changes add cases, turn an expected failure into an ordinary test, or 
 The same model read the tests that were added after 2ea813d7, for ways to fail by chance. It ran the doubtful ones on three busy cores, most of them 20 times,
 and some slow ones fewer. Only the first form of the stale reminder's test failed. `TestGuideWithTheUnitsRestrictionsAndEachProxy` skips without root and mount namespaces, even in CI,
 and `TestProcessOneSaysWhatKilledItsServer` skips without user namespaces.
+
+## Tests that changed after 937129c2
+
+These verdicts are model-labelled too. A third model, which wrote none of the fixes, read every change to a test, workload, patch or script from 937129c2 to 5321436a,
+and the changes to the README and the manual. No seed was changed, and no skip was added. Every sabotage patch applies, but none was run.
+It ran only a few single tests, and no mutant. It proposed the remedies below itself, and the tests' authors applied most of them.
+
+### Weaker, and made stricter again
+
+| Test | What it lost | Remedy, and what is still eased |
+| --- | --- | --- |
+| `TestPostgresCancelledWaitIsNotSuccess` | It repeated its write after any error that took 10 s, without limit. So a write that stayed stuck after a quick failover passed | It repeats once, only after an unknown outcome, and only if the shard had not served for 2 s by then. The first form wrongly required a failover within 10 s. The new one passed with 13 s added to the failover |
+| `TestAMachineThatIsFarBehindLetsInAlmostNoConnection` | The port now limits a rate, so the test needed a rate of dials. But it judged nothing in the first second, and required no least time of throttling afterwards | It judges from 100 ms on, and requires 0.5 s. **It is still weaker:** the first form required 99% to be ignored at once, and 1 s. The port ignores 98.3% in its first 100 ms, and throttles for 0.68 s |
+| The seven tests of turns at a backup's target | They went with their mechanism. Two orders of events had no successor: managers that are restored over a living store beside a rehearsal, and a shard that returns to its former disks | Both are in `histories_return_test.go`, and passed 20 times under the race detector. `--take-over` no longer evicts a cluster from the target, so that test has no successor |
+
+### Another rule, checked as strictly
+
+| Test | Verdict |
+| --- | --- |
+| `TestATwinOfTheStoreHidesNothingOfTheOriginal` | It requires both histories to restore, where the twin had to stop. It counts their records, where it compared the original's contents |
+| `TestOnlyAVersionThatCannotYetWriteIsStopped`, and `TestAVersionIsInTheIdleClassOnlyWhileItCanWait` | They required the pauses that were the bug. For a closing version, the latter now reads the supervisor's list and not the kernel's class |
+| `TestOnlyBuildsWithOneEditionOfTheMethodsShareAnIndex` | It replaces the test of a rollback past changed methods, and tries more orders |
+| `TestAnIndexTakesOnlyMethodsThatItCanRelyOn` | It uses a library's UUID in place of an array type of its own. **The product does less:** an index by such a type is filled at each deploy, unless it has `StableMethods` |
+| `TestOldDisksDoNotServeWhileTheirOnlyWitnessIsCutOff` | It is an ordinary test now, with the real keeper. Its writer closes, in place of being cut off |
+| `TestANewClientUsesNoServerThatHasGoneBackToThePreviousRelease` | It is an ordinary test now. It hands the client the upgraded shards itself, so it does not show that orders carry them |
+| The store's stand-in for the managers | It ends a shard's doubt at once, as managers do if no machine objects. So a shard that must stop still has to notice the loss itself |
+
+The sabotage `no-sync` must again be caught by the clients' check. Tests that lack root, a namespace or a capability now fail in CI, including the two that are named above.
+The other changes add cases, turn an expected failure into an ordinary test, move a package, or fit a fixture to a new signature, and keep their assertions.
+
+### New tests and expected failures
+
+- The expected failure for a diverged standby gave only the reports of a sound one, so it showed nothing. It was deleted, and **that open bug has no test**.
+- `TestAScansWaitsForLocksDoNotAddUp` and `TestAModulesFirstFailureRefusesNoGoroutineOfAnEarlierCall` took any error for their bugs. Each now accepts only its own.
+- `TestTheLeaderPrintsNoArgumentOfACommand` would have passed if it had found no file. It now has to find the command.
+- `TestAGatewaysDeathInMidUploadRunsNothingTwice` became an expected failure for HAProxy when its fix was taken back. It needs a race, and tries up to 1,000 times.
+- `TestAnOlderProgramUsesNoServerThatHasGoneBackToThePreviousRelease` and `TestManyClientsThatConnectAtOnceByTLSAreNotRefused` use stand-ins. Neither runs an older program or TLS.
+
+### Promises that were narrowed
+
+| Page | Change | In the known issues |
+| --- | --- | --- |
+| Idempotency | Work with another context than the request's may run twice after a redirect | Yes |
+| Operations | A large upload without a key may run twice behind HAProxy | Yes |
+| Data | A scan's waits for locks add up | Yes |
+| Store | Restored managers do not wait for a machine that joined after their backup | Yes |
+| Store | A restarted shard waits for silent machines, which is the cost of a fix | Under the limits |
+| Rollouts | A closing version is no longer held to the CPU budget, which is the cost of a fix. The figures for rollouts are older than that | No |
+| Continuous backup | A contested target is not pruned, and a restore may need `--history`, which are costs of a fix | No |
+| Transactions | An `Update` that changes nothing may still write. A write that meets a lock may abort its transaction if a call beside it uses the same key | No |
+| Limits | A chunked stream to an HTTP/1 client keeps its connection when descriptors are short | No |
