@@ -46,3 +46,31 @@ func TestACloseCanCallAModuleThatClosesWithIt(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
+
+func TestAModuleClosesThoughOneOfItsCallsHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hang, closed, released := placewell.Method[int, int]("buffer.Hang"), make(chan struct{}), make(chan struct{})
+		type buffer struct{ closeFunc }
+		open := func(context.Context) (*buffer, error) { return &buffer{func() { close(closed) }}, nil }
+		p := start(t, memory.New(), placewell.Define("buffer", open, placewell.Bind(hang, func(*buffer, context.Context, int) (int, error) {
+			<-released
+			return 0, nil
+		})))
+		p.run(stage(control.Alone), 0)
+		ctx, cancel := context.WithTimeout(p.ctx, time.Second)
+		defer cancel()
+		if _, err := hang.Call(ctx, 0); !errors.Is(err, placewell.ErrUnknown) {
+			t.Fatalf("the call gave %v", err)
+		}
+		go p.Stop()
+		var wrong error
+		select {
+		case <-closed:
+		case <-time.After(control.SettleTimeout + control.CloseTimeout):
+			wrong = errors.New("the process is killed before its Close has run")
+		}
+		close(released)
+		knownbug.Expect(t, "leaked-call-skips-every-close", wrong)
+		time.Sleep(time.Minute)
+	})
+}

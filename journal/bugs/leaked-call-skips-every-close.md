@@ -15,3 +15,4 @@ A task's attempt that never returned did the same: after SIGTERM, none of 100 ev
 
 The module in which the call or attempt hangs never closes, since its `Close` must follow its calls. And by reading, a hung call from another process that never counts as leaked,
 such as one from background work or with no deadline, still keeps every module from closing.
+`TestAModuleClosesThoughOneOfItsCallsHangs` shows the first, as an expected failure. Running `Close` beside a call that has leaked is the fix left to try.
