@@ -109,7 +109,13 @@ func (all histories) openTo(own note, cluster uint64) []note {
 	if slices.ContainsFunc(all.notes, func(later note) bool { return later.Cluster == cluster && all.succeeds(later, own) }) {
 		return distinct(append([]note{own}, open...))
 	}
-	return []note{own}
+	// A history that forked from another began on older disks, and the operator may want what those lack.
+	abandoned := slices.DeleteFunc(all.heads(), func(head note) bool {
+		return !slices.ContainsFunc(all.past(head), func(n note) bool {
+			return slices.ContainsFunc(n.Chains, func(chain string) bool { return own.Left(chain).Forked != 0 && head.Left(chain).Forked == 0 })
+		})
+	})
+	return distinct(append([]note{own}, abandoned...))
 }
 
 func (n note) describe(catalog Catalog) string {

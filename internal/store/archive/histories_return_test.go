@@ -31,3 +31,13 @@ func TestAFormerTargetGivesNoClonesRecordsUnasked(t *testing.T) {
 	original.wantRefused()
 	original.wantFrom(left.name(), left, 30)
 }
+
+func TestAClusterFromOldSnapshotsIsAskedWhetherItWantsTheLaterHistory(t *testing.T) {
+	t.Parallel()
+	lost := found(t, 1)
+	old := lost.clone()
+	lost.ship(3, 7)
+	old.fork(0, 30).ship(8, 9).wantRefused()
+	old.wantFrom(lost.name(), lost, 70)
+	old.restore(lost.name()).ship(10, 11).wantFrom("", old, 110)
+}

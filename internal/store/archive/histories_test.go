@@ -188,8 +188,9 @@ func TestASnapshotThatShipsFirstIsNoPartOfTheOriginalsHistory(t *testing.T) {
 	original.fork(0, 30).ship(6, 8)
 	clone.ship(7, 9)
 	wantContested(true, original, clone)
-	original.wantFrom("", original, 80)
-	if chosen := must.Have(original.choose(""))(t); chosen.Restores(50) || !chosen.Restores(30) || !strings.Contains(fmt.Sprint(chosen.Choices), "same as "+original.name()) {
+	original.wantRefused() // It cannot tell itself from a cluster that began on old snapshots.
+	original.wantFrom(original.name(), original, 80)
+	if chosen := must.Have(original.choose(original.name()))(t); chosen.Restores(50) || !chosen.Restores(30) || !strings.Contains(fmt.Sprint(chosen.Choices), "same as "+original.name()) {
 		t.Errorf("the original's history has %v, among %q", chosen.Windows(), chosen.Choices)
 	}
 }
@@ -200,7 +201,8 @@ func TestNoHistoryMixesTheShardsOfTwoClones(t *testing.T) {
 	clone := original.clone().fork(0, 30).ship(5, 9)
 	original.fork(1, 30).ship(4, 8)
 	wantContested(true, original, clone)
-	original.wantFrom("", original, 80)
+	original.wantRefused()
+	original.wantFrom(original.name(), original, 80)
 	original.wantFrom(clone.name(), clone, 90)
 }
 
