@@ -188,3 +188,22 @@ The lease on a PostgreSQL database was timed with `storeload -engine postgres -r
 | --- | --- | --- | --- |
 | Before | 5.5, 5.3, 5.3 | 8.2, 8.4, 8.1 | 570, 566, 566 |
 | After | 5.9, 5.2, 4.8 | 8.8, 7.6, 7.6 | 569, 573, 559 |
+
+The fixes after those include a restarted shard's wait for its witnesses, and writes that return when they meet a lock. These are three runs each of 9000092a and 5321436a, with `-benchtime 0.3s`.
+
+| | before | after |
+| --- | --- | --- |
+| A local call | 58, 63, 75 | 91, 62, 64 |
+| With a value | 136, 131, 166 | 185, 132, 131 |
+| With metadata | 682, 685, 709 | 714, 741, 584 |
+| With a context that can be cancelled | 7,229, 2,206, 2,599 | 2,194, 2,306, 2,312 |
+| A remote call over a pipe | 10,091, 8,224, 9,717 | 7,805, 8,067, 9,057 |
+| A plain request | 19,880, 23,458, 20,765 | 18,974, 19,196, 15,854 |
+| A keyed request | 75,010, 118,916, 90,868 | 89,976, 85,986, 71,001 |
+| `Get` | 5,375, 5,825, 6,520 | 5,958, 5,621, 4,845 |
+| `Put` | 9,729, 11,417, 11,733 | 11,360, 10,677, 9,602 |
+| `Update` | 9,728, 12,374, 12,125 | 11,568, 9,599, 9,071 |
+| The embedded store's p99, ms | 5.7, 5.6, 5.8 | 5.9, 5.5, 5.4 |
+| Its CPU for an operation, µs | 136, 133, 134 | 132, 132, 128 |
+
+The differences are within the spread. Transactions and rollouts were not timed.
