@@ -25,6 +25,15 @@ In the last two, 2× missed its recovery by 58 and 96 refusals in the last secon
 They did add one way into a collapse, by taking the load to have fallen when the CPU had been halved. That is narrowed, but not removed.
 **We cannot rule out that half the CPU now collapses more often.** It did so in two of seven shorter runs too, as if the best rate were 3,300 where it was 2,900, and we made no such runs of the old code.
 
+We then ran those two triggers six times each, at bf309192 with and without 9a134dbe. Three runs at a time had ten cores each.
+
+| | Best rate | Refused in stalls | Goodput with half the CPU, % | Its recovery, s |
+| --- | --- | --- | --- | --- |
+| With | 2,894, 2,907, 3,068, 3,334, 3,600, 3,670 | 0, 33, 512, 0, 1,036, 299 | 83, 75, 78, 68, 56, 60 | 1, 1, 1, 1, 1, 3 |
+| Without | 2,955, 2,981, 3,048, 3,060, 3,101, 3,625 | 0, 0, 0, 0, 19, 191 | 81, 83, 61, 71, 90, 70 | 1, 3, over 10, 1, 2, 1 |
+
+Both refuse requests in stalls, above all at the higher rates. The change may refuse more, which these few runs cannot settle. It stays, since the stuck pool was worse.
+
 ## Where the CPU goes at 3×
 
 These are one machine's packets in a second, at a best rate of 2,583, before the fixes. A packet costs it 93 µs.
