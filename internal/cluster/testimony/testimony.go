@@ -16,6 +16,9 @@ import (
 // Op answers the last question, if there was one, and waits for the next. A question is the time on its asker's clock.
 var Op = rpc.Op[Answer, clock.Time](200)
 
+// opLeave gives a node what one of its processes knows, before that exits.
+var opLeave = rpc.Op[kv.Testimonies, struct{}](201)
+
 // An Answer is what a witness knew at some time after a question.
 type Answer struct {
 	Question clock.Time
@@ -30,6 +33,11 @@ func Give(ctx context.Context, conn *rpc.Conn, collect func(context.Context) (kv
 			answer.Commits, err = collect(ctx)
 		}
 	}
+}
+
+// Leave has a node speak for a process that is stopping. Otherwise a machine that returns could end its witnesses before they are asked.
+func Leave(node *rpc.Conn, known kv.Testimonies) {
+	_, _ = opLeave.Call(context.Background(), node, known) // It fails only if the node has gone.
 }
 
 // A Witness is the asker's side of one node or process.
@@ -92,12 +100,35 @@ func (w *Witness) await(ctx context.Context, holds func() bool) error {
 }
 
 // A Panel is the witnesses for which a node speaks.
-type Panel struct{ witnesses sync.Map }
+type Panel struct {
+	witnesses sync.Map
+
+	mu sync.Mutex
+	// left has each shard's latest commit that a process has given to Leave.
+	left map[kv.ShardID]kv.Mark
+}
+
+func (p *Panel) inherit(_ context.Context, known kv.Testimonies) (none struct{}, _ error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.left == nil {
+		p.left = map[kv.ShardID]kv.Mark{}
+	}
+	for shard, testimony := range known {
+		for _, commit := range testimony.Commits {
+			if commit.After(p.left[shard]) {
+				p.left[shard] = commit
+			}
+		}
+	}
+	return none, nil
+}
 
 // Seat offers Op to a process, until the result is called. One that never asks for a question, as with release.Previous, is no witness.
 // Nor is one that is excused when the question comes.
 func (p *Panel) Seat(mux *rpc.Mux, excused func() bool) (dismiss func()) {
 	w := new(Witness)
+	opLeave.Handle(mux, p.inherit)
 	Op.Handle(mux, func(ctx context.Context, answer Answer) (clock.Time, error) {
 		w.change(func() {
 			if !w.gone {
@@ -130,6 +161,11 @@ func (p *Panel) Hear(ctx context.Context, all kv.Testimonies) error {
 		for _, testimony := range told {
 			all.Add(testimony.Commits...)
 		}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, commit := range p.left {
+		all.Add(commit)
 	}
 	return nil
 }
