@@ -53,17 +53,17 @@ func (d directory) put(_ context.Context, name string, content io.Reader, _ int6
 		}
 	}
 	return d.within(name, func(root *os.Root) error {
-		mode, err := folderMode(root)
+		access, err := accessTo(root)
 		if err == nil {
-			err = root.MkdirAll(path.Dir(name), mode)
+			err = access.makeFolders(root, path.Dir(name))
 		}
 		if err != nil {
 			return err
 		}
 		if name == labelName {
-			mode = 0o644 // The operator writes it for the servers, and it holds no secret.
+			access.mode = 0o644 // The operator writes it for the servers, and it holds no secret.
 		}
-		err = writeFile(root, name, content, mode&^0o111)
+		err = writeFile(root, name, content, access)
 		for folder := name; err == nil && folder != "."; {
 			folder = path.Dir(folder)
 			err = syncFolder(root, folder)
@@ -72,26 +72,18 @@ func (d directory) put(_ context.Context, name string, content io.Reader, _ int6
 	})
 }
 
-// folderMode is private, unless the directory's set-group-ID bit says that it is shared with its group.
-func folderMode(root *os.Root) (fs.FileMode, error) {
-	info, err := root.Stat(".")
-	if err == nil && info.Mode()&fs.ModeSetgid != 0 {
-		return 0o770, nil
-	}
-	return 0o700, err
-}
-
-func writeFile(root *os.Root, name string, content io.Reader, mode fs.FileMode) error {
+func writeFile(root *os.Root, name string, content io.Reader, access access) error {
 	folder, err := root.OpenRoot(path.Dir(name))
 	if err != nil {
 		return err
 	}
 	defer folder.Close()
-	file, err := renameio.NewPendingFile(path.Base(name), renameio.WithRoot(folder), renameio.WithPermissions(mode))
+	file, err := renameio.NewPendingFile(path.Base(name), renameio.WithRoot(folder), renameio.WithPermissions(access.fileMode()))
 	if err != nil {
 		return err
 	}
 	defer func() { _ = file.Cleanup() }() // The error that matters is the write's.
+	access.grant(file.File, access.fileMode())
 	for err == nil {
 		if _, err = io.CopyN(file, content, syncEvery); err == nil {
 			err = file.Sync()
