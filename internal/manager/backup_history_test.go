@@ -39,3 +39,22 @@ func TestManagersThatAreRestoredTwiceDoNotShortenTheRetention(t *testing.T) {
 		b.equal(must(b.archive.LastRetention(b.Context(), 0))(b.T), time.Hour)
 	})
 }
+
+func TestManagersThatAreRestoredTwiceDoNotPruneAStoppedBackup(t *testing.T) {
+	simulateBackup(t, func(b *backedUp) {
+		b.startBackup(briefRetention)
+		goBack := b.saveManagers()
+		b.ok(b.PlanBackup(b.Context(), kv.BackupPlan{}))
+		b.wantShipping(false)
+		at := b.catalog().Latest()
+		b.stopStore()
+		b.startStore(b.address)
+		goBack(false)
+		must(b.ResetShards(b.Context()))(b.T)
+		b.wantShipping(true)
+		goBack(false)
+		time.Sleep(8 * briefRetention)
+		b.equal(b.catalog().Restores(at), true)
+		b.wantProblem("backup start")
+	})
+}

@@ -75,6 +75,8 @@ type shipper struct {
 	managers pki.Cluster
 	// removals marks the shards whose removal it has noted in the archive.
 	removals [kv.MaxShards]bool
+	// joinedAt is the instant at which the chain ended before it added any.
+	joinedAt kv.Instant
 	// last is the segment that it put last, and mended rings when the log goes on after a failure.
 	last   archive.Segment
 	mended sleep.Bell
@@ -191,6 +193,7 @@ func (s *shipper) state() kv.BackupProgress {
 	defer s.mu.Unlock()
 	p := s.progress
 	p.Problem, p.Contested, p.Company = p.Damage, s.tenant.Contested(), s.tenant.Company()
+	p.Vouched = s.inForce() != 0
 	if err := cmp.Or(s.logFailed, s.baseFailed, s.auditFailed, s.pruneFailed); err != nil {
 		p.Problem = textOf(err)
 	}
@@ -225,7 +228,7 @@ func (s *shipper) noteOutcome(ctx context.Context, last *error, err error) {
 // shipLog ships the log at least as far as it goes now.
 func (s *shipper) shipLog(ctx context.Context) error {
 	noted := s.state()
-	noted.Joined, noted.Contested, noted.Company, noted.Problem = false, false, "", ""
+	noted.Joined, noted.Vouched, noted.Contested, noted.Company, noted.Problem = false, false, false, "", ""
 	// A shard that has stopped, or whose disk is full, refuses this and may still have log to ship.
 	_ = s.change(ctx, func(b *shard.Batch) { b.NoteProgress(noted) })
 	if noted.Ended {
@@ -262,6 +265,9 @@ func (s *shipper) shipLog(ctx context.Context) error {
 	}
 	for more := true; more && err == nil; {
 		more, err = s.shipSegment(ctx, end)
+	}
+	if err == nil && s.last.Instant > s.joinedAt {
+		err = s.tenant.NoteTenure(ctx, s.archive, noted.Chain, s.joinedAt)
 	}
 	return err
 }

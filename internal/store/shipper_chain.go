@@ -79,6 +79,7 @@ func (s *shipper) join(ctx context.Context, settings kv.Settings) error {
 		}
 		// The end is checked again once the chain is entered, since another writer may have added to it until then.
 		if err = s.checkEndOf(ctx, chain); err == nil && entered == p.Chain {
+			s.joinedAt = chain.End().Instant
 			return nil
 		} else if err == nil {
 			entered, err = p.Chain, s.tenant.Enter(ctx, s.archive, p.Chain)

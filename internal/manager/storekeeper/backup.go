@@ -257,7 +257,7 @@ func (k *Keeper) followStore(topology *kv.Topology) (map[string]kv.Instant, erro
 	if slices.Equal(next.Servers, old.Servers) && maps.Equal(next.Forgotten, old.Forgotten) {
 		return next.Forgotten, nil
 	}
-	return next.Forgotten, k.leader.Commit(backupKey.Set(next))
+	return next.Forgotten, k.leader.Commit(backupKey.Set(next).Repair())
 }
 
 // confirmPlan ends the doubt about a plan that a shard was obeying already, once all have answered and none knows better.
@@ -265,13 +265,15 @@ func (k *Keeper) followStore(topology *kv.Topology) (map[string]kv.Instant, erro
 func (k *Keeper) confirmPlan(topology *kv.Topology, plan kv.BackupPlan) error {
 	unwitnessed, err := unwitnessedPlanKey.Get(k.leader.Log())
 	obeys := func(in kv.Inspection) bool { return in.Backup.Plan == plan.Given && in.Backup.Chain != "" }
+	// A shard that has the plan only from managers that were restored earlier knows no more than these.
+	vouches := func(in kv.Inspection) bool { return obeys(in) && in.Backup.Vouched }
 	switch {
 	case err != nil || unwitnessed || plan.Stops() || !anyHeard(topology):
 		return err
 	case !slices.ContainsFunc(topology.Shards, obeys):
-		return k.leader.Commit(unwitnessedPlanKey.Set(true))
-	case topology.Silence() == "" && lastOrder(topology).Plan == plan.Given:
-		return k.leader.Commit(doubtedPlanKey.Delete())
+		return k.leader.Commit(unwitnessedPlanKey.Set(true).Repair())
+	case topology.Silence() == "" && lastOrder(topology).Plan == plan.Given && slices.ContainsFunc(topology.Shards, vouches):
+		return k.leader.Commit(doubtedPlanKey.Delete().Repair())
 	}
 	return nil
 }

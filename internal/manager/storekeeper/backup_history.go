@@ -22,7 +22,7 @@ func (k *Keeper) followChains(topology *kv.Topology, plan kv.BackupPlan) (*kv.Ba
 	if err != nil || next.Serial == old.Serial || topology != k.latest() {
 		return &old, err
 	}
-	if err := k.leader.Commit(backupHistoryKey.Set(next)); err != nil {
+	if err := k.leader.Commit(backupHistoryKey.Set(next).Repair()); err != nil {
 		return &old, err
 	}
 	return &next, nil

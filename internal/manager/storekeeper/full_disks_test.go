@@ -13,12 +13,12 @@ import (
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
-func TestTheMapFollowsAShardWhileTheManagersDisksAreFull(t *testing.T) {
+func keepOnFullDisks(t *testing.T) (*Keeper, *kv.Map) {
 	w := &watchedShard{t: t, authority: must.Have(pki.NewAuthority())(t)}
 	dialer, shards := w.dialer(pki.Manager), must.Have((*kv.Map)(nil).Add([]string{"@dead"}))(t).Settled()
 	k := New(t.Context(), Leader{
 		Logger: slog.New(slog.DiscardHandler), Dialer: dialer, Credential: dialer.Credential, Changed: new(sleep.Bell),
-		Log: func() replica.Getter { return w },
+		Log: func() replica.Getter { return w }, Upgraded: func() bool { return true },
 		Commit: func(writes ...records.Write) error {
 			if slices.ContainsFunc(writes, func(write records.Write) bool { return write.Reclaims }) {
 				return nil
@@ -26,6 +26,25 @@ func TestTheMapFollowsAShardWhileTheManagersDisksAreFull(t *testing.T) {
 			return replica.ErrDiskFull
 		},
 	}, shards)
-	defer k.client.Close()
+	t.Cleanup(func() { k.client.Close() })
+	return k, shards
+}
+
+func TestTheBackupFollowsAShardWhileTheManagersDisksAreFull(t *testing.T) {
+	k, shards := keepOnFullDisks(t)
+	plan := kv.BackupPlan{Target: kv.BackupTarget{Location: "/target"}}
+	k.leader.Log().(*watchedShard).log.Store(string(backupKey), backupKey.Set(storedPlan{Store: shards.Store(), Plan: plan, Servers: []string{"@replaced"}}).Value)
+	topology := &kv.Topology{Map: shards, Shards: []kv.Inspection{{Backup: kv.BackupProgress{Chain: "new", Joined: true}}}}
+	k.topology.Store(topology)
+	if _, err := k.followStore(topology); err != nil {
+		t.Errorf("no server gets the plan: %v", err)
+	}
+	if history, err := k.followChains(topology, plan); !history.Writes("new") {
+		t.Errorf("the new chain gets no base: %v", err)
+	}
+}
+
+func TestTheMapFollowsAShardWhileTheManagersDisksAreFull(t *testing.T) {
+	k, shards := keepOnFullDisks(t)
 	must.Pass(t, k.replace(must.Have(shards.Replace("@dead", "@spare"))(t), false))
 }

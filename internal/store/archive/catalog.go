@@ -22,6 +22,7 @@ type Chain struct {
 	objects []string // all, by their whole names, in order
 	needs   []need   // oldest first
 	entries []entry
+	tenure  tenure   // the last
 	sources []Source // oldest first
 	// witness is set if the chain only notes a removal. It names the chain in whose history that happened.
 	witness string
@@ -166,12 +167,16 @@ func (c *Chain) add(names []string) {
 		var s Segment
 		var n need
 		var e entry
+		var after kv.Instant
+		var history string
 		switch name = strings.TrimPrefix(name, c.Name+"/"); {
 		case scans(name, segmentForm, &s.After, &s.Last, &s.Instant, &s.State):
 			log = append(log, s)
 		case scans(name, baseForm, &b.Index, &b.Instant):
 			c.Bases = append(c.Bases, b)
 		case scans(name, witnessForm, &c.witness):
+		case scans(name, tenureForm, &after, &history):
+			c.tenure.add(after, history)
 		case scans(name, entryForm, &e.generation, &e.by):
 			c.entries = append(c.entries, e)
 		case scans(name, needForm, &n.from, &n.shards):

@@ -19,6 +19,7 @@ const (
 	segmentForm = "log/%020d-%d-%d-%s"
 	needForm    = "needs/%d-%s"
 	entryForm   = "needs/generation-%d-%d"
+	tenureForm  = "needs/tenure-%d-%s"
 	witnessForm = "witness-%s"
 	filesFolder = "/files/"
 )

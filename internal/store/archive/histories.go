@@ -117,8 +117,8 @@ func (all histories) succeeds(later, earlier note) bool {
 		return false
 	}
 	accepted := every(earlier.Chains, func(chain string) bool { return later.Left(chain).Forked == 0 })
-	// A chain has one writer, so earlier cannot go on beside a history that writes one of its chains.
-	return slices.ContainsFunc(earlier.Chains, later.Writes) || accepted && !slices.Contains(all.objects, earlier.outlived(later))
+	// A chain has one writer, so earlier cannot go on whole beside a history that writes one of its chains.
+	return (accepted || slices.ContainsFunc(earlier.Chains, later.Writes)) && !slices.Contains(all.objects, earlier.outlived(later))
 }
 
 // last returns the notes that have no successor among those that count.
@@ -169,7 +169,9 @@ func (all histories) narrow(whole Catalog, n note) (catalog Catalog) {
 	for _, c := range catalog {
 		if contested {
 			c.endAt(n.Left(c.Name).Forked)
+			endIfUnseen(c, n, past)
 		}
+		all.endWhereTaken(c, catalog, n, past)
 		for _, next := range catalog {
 			if !n.Writes(c.Name) && n.Has(next.Name) && next.beganAfter(c) {
 				c.endAt(next.sources[0].Base.Instant - 1)

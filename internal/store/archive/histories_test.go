@@ -95,11 +95,17 @@ func (s *site) renew(managersRun bool) {
 // ship adds a base and the entries after it to each chain.
 func (s *site) ship(base, last uint64) *site {
 	s.renew(true)
-	for _, p := range s.shards {
-		s.base(p.Chain, base)
-		s.log(p.Chain, base, last, Serving)
+	for i := range s.shards {
+		s.shipShard(i, base, last)
 	}
 	return s
+}
+
+func (s *site) shipShard(shard int, base, last uint64) {
+	chain := s.shards[shard].Chain
+	s.base(chain, base)
+	s.log(chain, base, last, Serving)
+	must.Pass(s.t, s.leaders[shard].NoteTenure(s.t.Context(), s.Archive, chain, kv.Instant(10*base)))
 }
 
 func (s *site) name() string { return NameOf(s.logged) }

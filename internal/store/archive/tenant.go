@@ -31,6 +31,8 @@ type Tenant struct {
 	Term, Process uint64
 
 	notes []note
+	// history names the note of the last Renew, if that had the chain, and tenure the object that NoteTenure last put.
+	history, tenure string
 	// seen has, for each objection that may be due, the count of the plan's repeats when its cause was first listed.
 	seen                       map[string]uint64
 	noted, mayPrune, contested atomic.Bool
@@ -122,6 +124,7 @@ func (t *Tenant) Renew(ctx context.Context, a *Archive, chain string, history *k
 	}
 	if history == nil || !history.Writes(chain) {
 		t.noted.Store(history == nil)
+		t.history = ""
 		return nil
 	}
 	own := noteOf(*history)
@@ -131,9 +134,10 @@ func (t *Tenant) Renew(ctx context.Context, a *Archive, chain string, history *k
 		}
 	}
 	t.keepCompany(own)
+	t.history = own.name
 	t.noted.Store(true)
 	for _, later := range all.notes {
-		if all.succeeds(later, own) && !slices.ContainsFunc(own.Chains, later.Writes) {
+		if all.succeeds(later, own) && !later.Writes(chain) {
 			err = errors.Join(err, t.object(ctx, a, own.outlived(later), repeats))
 		}
 	}

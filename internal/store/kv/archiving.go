@@ -107,6 +107,8 @@ type BackupProgress struct {
 
 	// Joined means that the present leader has found the chain to be its own.
 	Joined bool `cbor:",omitempty"`
+	// Vouched means that the present leader has had its plan from managers that knew it to be the last order.
+	Vouched bool `cbor:",omitempty"`
 	// Company lists, with spaces between them, the chains that its store has written beside this one. Managers may have forgotten some.
 	Company string `cbor:",omitempty"`
 	// Contested means that the target has several histories, of which none has taken the others' place.

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 )
@@ -56,7 +57,7 @@ func (h BackupHistory) Knows(other BackupHistory) bool {
 // Restored returns the history of a store once an order has been carried out.
 func (h BackupHistory) Restored(order RestoreOrder) BackupHistory {
 	from := order.History
-	if order.Rival {
+	if order.Rival || slices.ContainsFunc(h.Chains, func(chain string) bool { return from.Left(chain).Forked != 0 }) {
 		return from
 	}
 	if !h.Knows(from) {
@@ -64,6 +65,9 @@ func (h BackupHistory) Restored(order RestoreOrder) BackupHistory {
 	}
 	h.Serial = max(h.Serial, from.Serial)
 	h.Former = append(slices.DeleteFunc(from.all(), func(f FormerChain) bool { return h.Has(f.Name) }), h.Former...)
+	for i, f := range h.Former {
+		h.Former[i].Forked = cmp.Or(from.Left(f.Name).Forked, f.Forked)
+	}
 	return h
 }
 
