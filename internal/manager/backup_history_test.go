@@ -17,7 +17,7 @@ func TestAContestedBackupIsAProblemAndGoesOnUnpruned(t *testing.T) {
 		b.ok(b.archive.Note(b.Context(), rehearsal))
 		b.eventually("status shows the contest", func() bool { return strings.Contains(b.status().Store.Backup.Problem, "another history") })
 		time.Sleep(2 * time.Minute)
-		chosen := must(b.archive.Choose(b.Context(), archive.Choice{Own: b.BackupHistory, Cluster: own.Cluster}))(b.T)
+		chosen := must(b.archive.Choose(b.Context(), archive.Choice{Name: archive.NameOf(own), Own: b.BackupHistory, Cluster: own.Cluster}))(b.T)
 		b.equal(chosen.Restores(first), true)
 		b.equal(time.Since(chosen.Latest().Time()) < 5*time.Second, true)
 	})

@@ -85,6 +85,9 @@ func TestAShardKeepsItsBackupBesideASnapshotThatShipsFirst(t *testing.T) {
 	a.keepHistory(*a.plan.History)
 	fill(t, c.store(), "real", 5)
 	a.wantOwnRecords("real", "test")
+	must.Eventually(t, "the chain says for which history it is written", func() bool {
+		return len(must.Have(filepath.Glob(filepath.Join(a.plan.Target.Location, a.progress(0).Chain, "needs/tenure-*-"+archive.NameOf(*a.plan.History))))(t)) > 0
+	})
 }
 
 func TestAShardLeavesAChainThatACopyOfItHasEntered(t *testing.T) {

@@ -8,4 +8,4 @@
 - **Cost:** One empty object for each order. `status` may show the shorter retention until the next `backup start`, while the longer one holds.
 - **Rejected on paper:** To delete the confirmation would still have left the plain `backup start` to shorten the backup.
 - **Test:** `TestManagersThatAreRestoredTwiceDoNotShortenTheRetention`, which failed without the fix, and passed 20 times under the race detector on busy cores.
-- **A lead, not run:** The target does not note `backup stop`. So managers that are restored twice from before one, over a restored store, may prune by the last retention.
+- **The same mistake:** [They pruned a stopped backup](second-restore-prunes-stopped-backup.md).

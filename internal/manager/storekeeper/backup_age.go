@@ -25,7 +25,7 @@ const (
 )
 
 const contestedTarget = "its target also holds another history of this store, such as a rehearsal's or that of the cluster which this is a copy of, " +
-	"so nothing is pruned, and a restore may need --history; run `placewell backup start` with an empty target"
+	"so nothing is pruned, and a restore needs --history; run `placewell backup start` with an empty target"
 
 // A reach is the last instant to which the backup of a plan was known to restore the store, or 0.
 // Seen is when it last moved, by the managers' clock, since instants may run ahead of that.

@@ -14,6 +14,8 @@ import (
 // ErrWhichHistory refuses to guess whose records an operator wants.
 var ErrWhichHistory = errors.New("give --history one of these names")
 
+const ownHistory = "; it is the last that these managers know of"
+
 // A Choice is what a reader knows of the history that it wants. With the zero value, the target must not be contested.
 type Choice struct {
 	// Name is the operator's word, and decides.
@@ -60,7 +62,11 @@ func (a *Archive) choose(ctx context.Context, shards string, choice Choice) (non
 	}
 	offered := slices.Concat(all.openTo(note{}, 0), all.heads(), fitting)
 	for _, n := range distinct(offered) {
-		chosen.Choices = append(chosen.Choices, n.describe(all.narrow(whole, n))+all.forkFrom(n))
+		line := n.describe(all.narrow(whole, n)) + all.forkFrom(n)
+		if n.name == NameOf(own) {
+			line += ownHistory
+		}
+		chosen.Choices = append(chosen.Choices, line)
 	}
 	n, found := named(offered, choice.Name)
 	var doubt error
@@ -92,8 +98,8 @@ func (a *Archive) choose(ctx context.Context, shards string, choice Choice) (non
 
 // openTo returns the histories that some managers may mean, given the last that they have logged.
 //
-// Those that logged it themselves mean that one, unless the target shows that their log may be old. Restored managers
-// cannot tell a later line that took their cluster's place from one that only rehearsed that.
+// Those that logged it themselves may mean that one, or any whose place nothing has taken, since they may have begun on old snapshots.
+// Restored managers also cannot tell a later line that took their cluster's place from one that only rehearsed that.
 func (all histories) openTo(own note, cluster uint64) []note {
 	open := all.last(func(later, earlier note) bool {
 		return later.Line == earlier.Line || own.knows(later) || later.Line == own.Line && own.knows(earlier)
@@ -109,13 +115,7 @@ func (all histories) openTo(own note, cluster uint64) []note {
 	if slices.ContainsFunc(all.notes, func(later note) bool { return later.Cluster == cluster && all.succeeds(later, own) }) {
 		return distinct(append([]note{own}, open...))
 	}
-	// A history that forked from another began on older disks, and the operator may want what those lack.
-	abandoned := slices.DeleteFunc(all.heads(), func(head note) bool {
-		return !slices.ContainsFunc(all.past(head), func(n note) bool {
-			return slices.ContainsFunc(n.Chains, func(chain string) bool { return own.Left(chain).Forked != 0 && head.Left(chain).Forked == 0 })
-		})
-	})
-	return distinct(append([]note{own}, abandoned...))
+	return distinct(append([]note{own}, all.heads()...))
 }
 
 func (n note) describe(catalog Catalog) string {

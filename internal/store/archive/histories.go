@@ -111,14 +111,14 @@ func anyHas(notes []note, chain string) bool {
 	return slices.ContainsFunc(notes, func(n note) bool { return n.Has(chain) })
 }
 
-// succeeds reports whether later has taken the place of earlier, which has ended.
+// claims reports whether later stands in the place of earlier, which has not objected.
+func (all histories) claims(later, earlier note) bool {
+	return later.knows(earlier) && (!earlier.knows(later) || earlier.Serial < later.Serial) && !slices.Contains(all.objects, earlier.outlived(later))
+}
+
+// succeeds reports whether earlier has ended, and later lacks none of its commits that no operator gave up.
 func (all histories) succeeds(later, earlier note) bool {
-	if !later.knows(earlier) || earlier.knows(later) && earlier.Serial >= later.Serial {
-		return false
-	}
-	accepted := every(earlier.Chains, func(chain string) bool { return later.Left(chain).Forked == 0 })
-	// A chain has one writer, so earlier cannot go on whole beside a history that writes one of its chains.
-	return (accepted || slices.ContainsFunc(earlier.Chains, later.Writes)) && !slices.Contains(all.objects, earlier.outlived(later))
+	return all.claims(later, earlier) && every(earlier.Chains, func(chain string) bool { return later.Left(chain).Forked == 0 })
 }
 
 // last returns the notes that have no successor among those that count.

@@ -1,6 +1,12 @@
 package archive
 
-import "testing"
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/placewell/placewell/internal/store/kv"
+)
 
 func TestAStoreKeepsItsHistoryBesideARehearsalThroughARestoreOfItsManagers(t *testing.T) {
 	t.Parallel()
@@ -8,7 +14,7 @@ func TestAStoreKeepsItsHistoryBesideARehearsalThroughARestoreOfItsManagers(t *te
 	rehearsal := original.restoredAs(102).restore("").ship(4, 9)
 	restored := original.restoredAs(103).ship(3, 7)
 	wantContested(true, restored, rehearsal)
-	restored.wantFrom("", restored, 70)
+	restored.wantOwnByName(70)
 }
 
 func TestAShardThatIsResumedFromItsFormerDisksHidesNoHistory(t *testing.T) {
@@ -39,5 +45,23 @@ func TestAClusterFromOldSnapshotsIsAskedWhetherItWantsTheLaterHistory(t *testing
 	lost.ship(3, 7)
 	old.fork(0, 30).ship(8, 9).wantRefused()
 	old.wantFrom(lost.name(), lost, 70)
-	old.restore(lost.name()).ship(10, 11).wantFrom("", old, 110)
+	old.restore(lost.name()).ship(10, 11).wantOwnByName(110)
+}
+
+func TestAClusterFromOldSnapshotsIsAskedThoughItKnowsOfNoFork(t *testing.T) {
+	t.Parallel()
+	for _, laterManagers := range []uint64{101, 102} {
+		for _, loggedNothing := range []bool{false, true} { // as under v0.7.0
+			old := found(t, 1)
+			lost := old.restoredAs(laterManagers).restore("").ship(4, 7)
+			if loggedNothing {
+				old.logged = kv.BackupHistory{}
+			}
+			old.replaceShards().ship(8, 9).wantRefused()
+			old.wantFrom(lost.name(), lost, 70)
+			if _, err := old.choose(""); strings.Count(fmt.Sprint(err), ownHistory) != 1 {
+				t.Errorf("the refusal does not say which history is the cluster's own: %v", err)
+			}
+		}
+	}
 }

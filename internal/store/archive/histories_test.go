@@ -128,6 +128,13 @@ func (s *site) wantRefused() {
 	}
 }
 
+// wantOwnByName requires a restore by s to ask which history it should read, and then to give that of s.
+func (s *site) wantOwnByName(latest kv.Instant) {
+	s.t.Helper()
+	s.wantRefused()
+	s.wantFrom(s.name(), s, latest)
+}
+
 func wantContested(want bool, sites ...*site) {
 	for _, s := range sites {
 		s.t.Helper()
@@ -145,10 +152,10 @@ func TestAClusterThatOutlivesItsRehearsalRestoresItsOwnHistory(t *testing.T) {
 	rehearsal := original.restoredAs(102).restore("").ship(4, 6)
 	original.log(original.shards[0].Chain, 3, 9, Serving)
 	wantContested(true, original, rehearsal)
-	original.wantFrom("", original, 90)
-	rehearsal.wantFrom("", rehearsal, 60)
+	original.wantOwnByName(90)
+	rehearsal.wantOwnByName(60)
 	original.restoredAs(103).wantRefused()
-	if must.Have(original.choose(""))(t).At(50)[0].Name != original.shards[0].Chain {
+	if must.Have(original.choose(original.name()))(t).At(50)[0].Name != original.shards[0].Chain {
 		t.Error("an instant at which both shipped gives the copy's records")
 	}
 }
@@ -161,8 +168,8 @@ func TestARehearsalIsNotRestoredUnaskedEvenIfTheWholeClusterIsLost(t *testing.T)
 	restored.wantRefused()
 	restored.wantFrom(rehearsal.name(), rehearsal, 60)
 	restored.wantFrom(original.name(), original, 30)
-	restored.restore(original.name()).ship(7, 8).wantFrom("", restored, 80)
-	if must.Have(restored.choose(""))(t).Restores(50) {
+	restored.restore(original.name()).ship(7, 8).wantOwnByName(80)
+	if must.Have(restored.choose(restored.name()))(t).Restores(50) {
 		t.Error("the restored store's past has the rehearsal's records")
 	}
 }
@@ -171,8 +178,8 @@ func TestManagersThatHaveLostTheirStoreRestoreNoRehearsal(t *testing.T) {
 	t.Parallel()
 	original := found(t, 1)
 	original.restoredAs(102).restore("").ship(4, 6)
-	original.wantFrom("", original, 30)
-	original.clone().restore("").ship(7, 8)
+	original.wantOwnByName(30)
+	original.clone().restore(original.name()).ship(7, 8)
 	original.wantRefused()
 	original.wantFrom(original.name(), original, 30)
 }
@@ -184,7 +191,7 @@ func TestASnapshotFromBeforeARestoreHidesNothing(t *testing.T) {
 	original.restore("").ship(4, 7)
 	clone.fork(0, 20).ship(5, 9)
 	wantContested(true, original, clone)
-	original.wantFrom("", original, 70)
+	original.wantOwnByName(70)
 }
 
 func TestASnapshotThatShipsFirstIsNoPartOfTheOriginalsHistory(t *testing.T) {
@@ -293,7 +300,7 @@ func TestShardsThatACopyAddsOrRemovesAreNoPartOfTheOriginal(t *testing.T) {
 	rehearsal.restore("").ship(4, 9)
 	must.Pass(t, rehearsal.NoteRemoval(t.Context(), rehearsal.shards[0].Chain, new(kv.Map), 1, 50))
 	original.ship(3, 7).log(original.shards[0].Chain, 7, 8, Serving)
-	if chosen := must.Have(original.choose(""))(t); chosen.Latest() != 70 || len(chosen.At(70)) != 2 {
+	if chosen := must.Have(original.choose(original.name()))(t); chosen.Latest() != 70 || len(chosen.At(70)) != 2 {
 		t.Errorf("the original's history ends at %d, and has %v", chosen.Latest(), chosen.Windows())
 	}
 }

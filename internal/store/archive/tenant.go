@@ -137,7 +137,7 @@ func (t *Tenant) Renew(ctx context.Context, a *Archive, chain string, history *k
 	t.history = own.name
 	t.noted.Store(true)
 	for _, later := range all.notes {
-		if all.succeeds(later, own) && !later.Writes(chain) {
+		if all.claims(later, own) && !later.Writes(chain) {
 			err = errors.Join(err, t.object(ctx, a, own.outlived(later), repeats))
 		}
 	}

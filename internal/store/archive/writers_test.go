@@ -1,9 +1,12 @@
 package archive
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 // shipOnly is ship while every other shard is down.
@@ -54,11 +57,12 @@ func TestOneShardOnOldDisksEndsNoOtherShardsChain(t *testing.T) {
 	s.fork(0, 20).renew(true)
 	s.shipShard(0, 6, 9)
 	s.shipShard(1, 3, 9) // Its leader is the same as before.
+	s.wantRefused()
 	s.wantFrom(before.name(), before, 50)
 	s.shards[1] = kv.BackupProgress{Chain: chainOf(1, numbers.Add(1)), Joined: true}
 	s.renew(true)
 	before.shards[0] = s.shards[0]
-	s.wantFrom("", before, 90)
+	s.wantFrom(s.name(), before, 90)
 }
 
 func TestARestoreOfAForkedHistoryKeepsTheFork(t *testing.T) {
@@ -78,4 +82,16 @@ func TestARestoreOfAForkedHistoryKeepsTheFork(t *testing.T) {
 		}
 		wantContested(true, restored)
 	}
+}
+
+func TestACloneOfOnlyAShardThatIsDownIsNoPartOfTheOriginal(t *testing.T) {
+	t.Parallel()
+	original := found(t, 2)
+	original.clone().shipOnly(1, 3, 9)
+	original.shipOnly(0, 3, 8)
+	var wrong error
+	if latest := must.Have(original.choose(original.name()))(t).Latest(); latest != 30 {
+		wrong = fmt.Errorf("the original's history has the clone's commits up to %d", latest)
+	}
+	knownbug.Expect(t, "backup-history-mixes-two-clusters", wrong)
 }
