@@ -16,7 +16,8 @@ type Option struct{ apply func(*decl.Module) }
 // Define declares a module. Each replica gets its value from open, whose ctx
 // lasts until the replica stops. Other modules may not be running yet, so open
 // should not call them. If the value has a method Close() or Close() error, it
-// runs when the replica stops, after its last call has returned.
+// runs when the replica stops, after its last call has returned. If a call
+// still hangs when the process must end, Close runs beside it.
 func Define[T any](name string, open func(context.Context) (T, error), options ...Option) Module {
 	m := &decl.Module{Type: reflect.TypeFor[T]()}
 	m.Name = name

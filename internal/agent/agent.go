@@ -107,6 +107,7 @@ type Agent struct {
 	// stopping drains every version.
 	stopping context.Context
 	stop     context.CancelFunc
+	overdue  overdueWork
 
 	mu                sync.Mutex
 	assignments       map[assignment]*assignmentState
@@ -144,6 +145,7 @@ func New(config Config) *Agent {
 	a.serving.init()
 	a.ServeUntil(0)
 	a.workload.detached.doors = map[int]moduleDoor{}
+	a.overdue.closed = make(chan struct{})
 	a.notices.Changed = config.Changed
 	a.stopping, a.stop = context.WithCancel(context.Background())
 	a.versionState.Store(newVersionState(a.stopping, config.Version))
@@ -211,8 +213,7 @@ func (a *Agent) Stop() {
 	if !a.config.Yield {
 		a.workload.detached.abandon() // The process is not the agent's own, as in a test, so they do not end with it.
 	}
-	a.host.Stop()
-	a.workload.awaitLast()
+	a.closeModules()
 	a.session.Close()
 	if tracer := a.config.Program.Tracer; tracer != nil {
 		tracer.Flush()

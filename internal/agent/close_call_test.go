@@ -47,30 +47,94 @@ func TestACloseCanCallAModuleThatClosesWithIt(t *testing.T) {
 	})
 }
 
+// A hungBuffer is a module whose work hangs until it is released, and whose Close writes to a table.
+type hungBuffer struct {
+	ctx      context.Context
+	hangs    chan struct{}
+	released chan struct{}
+	closed   chan error
+}
+
+func (b *hungBuffer) hang() error {
+	close(b.hangs)
+	<-b.released
+	return nil
+}
+
+func (b *hungBuffer) Close() { b.closed <- write(b.ctx) }
+
+// stopHung stops a process once begin has made its module hang, checks its Close, and then releases the module.
+func stopHung(t *testing.T, work placewell.Option, begin func(*process)) {
+	t.Helper()
+	b := &hungBuffer{hangs: make(chan struct{}), released: make(chan struct{}), closed: make(chan error, 2)}
+	p := start(t, memory.New(), placewell.Define("buffer", func(ctx context.Context) (*hungBuffer, error) {
+		b.ctx = ctx
+		return b, nil
+	}, work))
+	p.run(stage(control.Alone), 0)
+	begin(p)
+	<-b.hangs
+	go p.Stop()
+	if time.Sleep(control.CloseTimeout - time.Second); len(b.closed) > 0 {
+		t.Error("Close ran beside work that still had time to return")
+	}
+	select {
+	case err := <-b.closed:
+		if synctest.Wait(); err != nil || len(p.Status().Busy) != 1 {
+			t.Errorf("Close's write gave %v, and the busy modules are %v", err, p.Status().Busy)
+		}
+	case <-time.After(2 * time.Second):
+		t.Error("the process is killed before its Close has run")
+	}
+	close(b.released)
+	if time.Sleep(time.Minute); len(b.closed) > 0 {
+		t.Error("Close ran once the work had returned")
+	}
+}
+
 func TestAModuleClosesThoughOneOfItsCallsHangs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		hang, closed, released := placewell.Method[int, int]("buffer.Hang"), make(chan struct{}), make(chan struct{})
-		type buffer struct{ closeFunc }
-		open := func(context.Context) (*buffer, error) { return &buffer{func() { close(closed) }}, nil }
-		p := start(t, memory.New(), placewell.Define("buffer", open, placewell.Bind(hang, func(*buffer, context.Context, int) (int, error) {
-			<-released
+		hang := placewell.Method[int, int]("buffer.Hang")
+		stopHung(t, placewell.Bind(hang, func(b *hungBuffer, _ context.Context, _ int) (int, error) { return 0, b.hang() }), func(p *process) {
+			ctx, cancel := context.WithTimeout(p.ctx, time.Second)
+			defer cancel()
+			if _, err := hang.Call(ctx, 0); !errors.Is(err, placewell.ErrUnknown) {
+				t.Fatalf("the call gave %v", err)
+			}
+		})
+	})
+}
+
+func TestAModuleClosesThoughItsBackgroundWorkHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stopHung(t, placewell.Background(func(b *hungBuffer, _ context.Context) error { return b.hang() }), func(*process) {})
+	})
+}
+
+// What such a call has added to a buffer may have come too late for Close.
+func TestACallThatReturnsDuringItsModulesCloseIsUnknown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		add, closing, called := placewell.Method[int, int]("buffer.Add"), make(chan struct{}), make(chan error, 1)
+		open := func(context.Context) (closeFunc, error) {
+			return func() {
+				close(closing)
+				time.Sleep(time.Second)
+			}, nil
+		}
+		p := start(t, memory.New(), placewell.Define("buffer", open, placewell.Bind(add, func(closeFunc, context.Context, int) (int, error) {
+			<-closing
 			return 0, nil
+		}), placewell.Background(func(_ closeFunc, ctx context.Context) error {
+			_, err := add.Call(context.WithoutCancel(ctx), 0)
+			called <- err
+			return nil
 		})))
 		p.run(stage(control.Alone), 0)
-		ctx, cancel := context.WithTimeout(p.ctx, time.Second)
-		defer cancel()
-		if _, err := hang.Call(ctx, 0); !errors.Is(err, placewell.ErrUnknown) {
-			t.Fatalf("the call gave %v", err)
+		synctest.Wait()
+		p.Stop()
+		if err := <-called; !errors.Is(err, placewell.ErrUnknown) {
+			t.Errorf("the call gave %v", err)
 		}
-		go p.Stop()
-		var wrong error
-		select {
-		case <-closed:
-		case <-time.After(control.SettleTimeout + control.CloseTimeout):
-			wrong = errors.New("the process is killed before its Close has run")
-		}
-		close(released)
-		knownbug.Expect(t, "leaked-call-skips-every-close", wrong)
 		time.Sleep(time.Minute)
 	})
 }

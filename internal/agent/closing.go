@@ -7,6 +7,7 @@ import (
 )
 
 // Invariant: whatever ends a replica, its Close comes after its calls, its background work and its detached goroutines.
+// Only Abandon cuts that wait short.
 
 // A moduleDoor refuses the first step of a goroutine that has come too late for its module's replica.
 type moduleDoor struct {

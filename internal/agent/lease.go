@@ -66,6 +66,16 @@ func (l *processLease) set(until clock.Time) {
 	l.check()
 }
 
+// interrupt begins a new term, so that the work under way fares as if the lease had lapsed.
+func (l *processLease) interrupt() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	old := l.term.Swap(l.newTerm())
+	old.ctx.Cancel()
+	l.check()
+	close(old.next)
+}
+
 func (l *processLease) end() clock.Time { return clock.Time(l.until.Load()) }
 
 func (l *processLease) valid() bool {

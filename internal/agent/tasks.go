@@ -138,6 +138,9 @@ func (a *Agent) attemptTask(ctx context.Context, e *versionState, m *method, kin
 		end, refusal = a.admit(ctx, e, a.graph.Route(control.NoRoute).Entry(m.index), 0, m.name, work)
 	}()
 	refusal := <-done
+	if refusal == nil && end.err == nil && a.overdue.abandoned.Load() {
+		end.err = abandoned(m.name, context.Canceled)
+	}
 	a.recordCall(served, end)
 	return started, a.config.Settings.Hide(errors.Join(refusal, end.err))
 }

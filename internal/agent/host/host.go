@@ -112,6 +112,9 @@ type module struct {
 	down bool
 	// stuck is set once the module has been too slow to close for a standby.
 	stuck bool
+	// close is set from when a replica begins to drain until its life ends. It runs Close once, and waits for that.
+	close    func()
+	draining bool
 
 	problem error
 	retry   time.Duration
@@ -344,13 +347,19 @@ func (h *Host) live(wanted context.Context, index int, measure bool) error {
 		})
 		<-wanted.Done()
 	}
+	closeOnce := once(func() {
+		h.measuring.RLock()
+		defer h.measuring.RUnlock()
+		end()
+		h.config.Close(index, r)
+	})
+	h.noteClosing(index, closeOnce, true)
+	defer h.noteClosing(index, nil, false)
 	r.drain()
 	if h.config.Drain != nil {
 		h.config.Drain(index)
 	}
-	h.measuring.RLock()
-	defer h.measuring.RUnlock()
-	end()
-	h.config.Close(index, r)
+	h.noteClosing(index, closeOnce, false)
+	closeOnce()
 	return nil
 }

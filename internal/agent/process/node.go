@@ -36,6 +36,8 @@ import (
 const (
 	// orphanGrace is how long a process whose node has gone may take to close.
 	orphanGrace = 2 * time.Second
+	// drainOver is how long a stopping process may take to tell all its callers, and so may get new calls.
+	drainOver = 6 * time.Second
 	// statusGap spaces out statuses, so that a burst of changes sends few.
 	statusGap = 5 * time.Millisecond
 	forever   = 100 * 365 * 24 * time.Hour
@@ -56,6 +58,9 @@ type member struct {
 
 	changed     chan struct{}
 	reportEvery atomic.Int64
+	// longestRequest is the program's longest timeout, and unrequested is set while no gateway has a request in flight to the version.
+	longestRequest time.Duration
+	unrequested    atomic.Bool
 	// applying is held to apply orders, and for good once the process stops.
 	applying chan struct{}
 }
@@ -166,6 +171,7 @@ func join(ctx context.Context, node *rpc.Conn, program *decl.Program, datagrams 
 		return nil, orders, err
 	}
 	m := &member{node: node, changed: make(chan struct{}, 1), applying: make(chan struct{}, 1)}
+	m.longestRequest = program.Description.LongestTimeout()
 	m.growth.Code, m.growth.InCalls = program.Description.Code, rpc.HeldBytes
 	if m.credential, err = pki.Decode(orders.Credential); err != nil {
 		return nil, orders, err
@@ -187,7 +193,7 @@ func join(ctx context.Context, node *rpc.Conn, program *decl.Program, datagrams 
 	})
 	m.watchdog = m.agent.NewWatchdog(m.router)
 	m.growth.Calls = m.watchdog.LiveCalls
-	m.server = &rpc.Server{Credential: m.credential, Datagrams: datagrams, Version: release.Version, Incarnation: setup.Incarnation, DrainOver: 6 * time.Second}
+	m.server = &rpc.Server{Credential: m.credential, Datagrams: datagrams, Version: release.Version, Incarnation: setup.Incarnation, DrainOver: drainOver}
 	m.server.Handle(route.Service, []pki.Role{pki.Node, pki.Process}, func(context.Context, rpc.Peer) rpc.Handler { return m.watchdog.Serve })
 	profiling.Serve(ctx, m.server)
 	scrape.Serve(m.server)
@@ -215,6 +221,7 @@ func (m *member) apply(old, now control.ProcessOrders) {
 	m.unlessStopping(m.agent.StepDown, orders)
 	m.agent.ServeUntil(now.ServesUntil)
 	m.agent.Lease(now.LeasedUntil)
+	m.unrequested.Store(orders.Settle || orders.Stage == control.Standby)
 	m.reportEvery.Store(int64(now.ReportEvery))
 	if len(old.Credential) > 0 && string(now.Credential) != string(old.Credential) {
 		if err := m.credential.Replace(now.Credential); err != nil {
@@ -322,7 +329,12 @@ func (m *member) sendProfile() {
 func (m *member) stop() error {
 	m.applying <- struct{}{}
 	m.agent.Drain()
-	closed := stopInOrder(m.agent, m.watchdog, func() {
+	lastCall := time.Now().Add(drainOver)
+	outOfTime := func() bool {
+		since := time.Since(lastCall)
+		return since > m.longestRequest || since > 0 && m.unrequested.Load()
+	}
+	return stopInOrder(m.agent, m.watchdog, outOfTime, func() {
 		_ = m.server.Shutdown(context.Background()) // it fails only if its ctx ends
 	}, func() {
 		m.sendProfile()
@@ -331,12 +343,4 @@ func (m *member) stop() error {
 		m.router.Close()
 		m.store.Close()
 	})
-	closing, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	select {
-	case <-closed:
-		return nil
-	case <-sleep.AfterAwake(closing, control.CloseTimeout):
-		return fmt.Errorf("background work or a module's Close has not returned after %v", control.CloseTimeout)
-	}
 }

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -9,42 +10,66 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 )
 
-// A leakyProcess has no live call. It lists the steps of its stop.
-type leakyProcess struct {
-	sick   *control.Sickness
-	leaked bool
-	steps  chan string
+// A hungProcess has one call that does not return. It lists the steps of its stop, each with its second.
+type hungProcess struct {
+	sick                             *control.Sickness
+	leaked, attemptHangs, closeHangs bool
+
+	began              time.Time
+	steps              chan string
+	abandoned, release chan struct{}
 }
 
-func (p *leakyProcess) AwaitAttempts()          { p.steps <- "attempts" }
-func (p *leakyProcess) Settle()                 { p.steps <- "goroutines" }
-func (p *leakyProcess) AwaitDetached()          { p.steps <- "goroutines" }
-func (p *leakyProcess) Sick() *control.Sickness { return p.sick }
-func (p *leakyProcess) HasLeaks() bool          { return p.leaked }
-func (*leakyProcess) OnlyLeakedCalls() bool     { return true }
-func (*leakyProcess) OnlyLeakyModules() bool    { return true }
+func (p *hungProcess) step(name string, hangs bool) {
+	p.steps <- fmt.Sprint(name, "@", int(time.Since(p.began).Seconds()))
+	if hangs {
+		<-p.release
+	}
+}
+
+func (p *hungProcess) AwaitAttempts()          { p.step("attempts", p.attemptHangs) }
+func (p *hungProcess) Settle()                 { p.step("goroutines", false) }
+func (p *hungProcess) AwaitDetached()          { p.step("goroutines", false) }
+func (p *hungProcess) Sick() *control.Sickness { return p.sick }
+func (p *hungProcess) HasLeaks() bool          { return p.leaked }
+func (p *hungProcess) OnlyLeakedCalls() bool   { return p.leaked }
+func (*hungProcess) OnlyLeakyModules() bool    { return true }
+
+func (p *hungProcess) Abandon() bool {
+	p.step("abandon", false)
+	close(p.abandoned)
+	return true
+}
 
 func TestALeakedCallSkipsNoStepOfAStop(t *testing.T) {
-	for want, p := range map[string]*leakyProcess{
-		"":                          {},
-		"attempts goroutines close": {leaked: true},
-		"goroutines close exit":     {leaked: true, sick: new(control.Sickness)},
+	sick := new(control.Sickness)
+	for want, p := range map[string]*hungProcess{
+		"attempts@60 goroutines@60 close@60 abandon@150 late@150 exit@150": {},
+		"attempts@0 goroutines@0 close@0 abandon@90 late@90 exit@90":       {leaked: true},
+		"attempts@0 goroutines@0 close@0 abandon@90 late@90 exit@120":      {leaked: true, closeHangs: true},
+		"attempts@0 goroutines@60 close@60 abandon@150 late@150 exit@150":  {leaked: true, attemptHangs: true},
+		"goroutines@0 close@0 abandon@0 late@0 exit@0":                     {leaked: true, sick: sick},
+		"goroutines@0 close@0 abandon@0 late@0 exit@30":                    {leaked: true, sick: sick, closeHangs: true},
+
+		"attempts@60 goroutines@60 goroutines@60 close@60 abandon@150 late@150 exit@150": {sick: sick},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			p.steps = make(chan string, 10)
-			go func() {
-				<-stopInOrder(p, p, func() { time.Sleep(time.Minute) }, func() { p.steps <- "close" })
-				p.steps <- "exit"
-			}()
-			time.Sleep(10 * time.Second)
+			p.began, p.steps, p.abandoned, p.release = time.Now(), make(chan string, 20), make(chan struct{}), make(chan struct{})
+			defer close(p.release)
+			outOfTime := func() bool { return time.Since(p.began) > time.Minute }
+			err := stopInOrder(p, p, outOfTime, func() { <-p.release }, func() {
+				p.step("close", false)
+				<-p.abandoned
+				p.step("late", p.closeHangs)
+			})
+			p.step("exit", false)
 			var steps []string
 			for len(p.steps) > 0 {
 				steps = append(steps, <-p.steps)
 			}
-			if got := strings.Join(steps, " "); got != want {
-				t.Errorf("before its calls had finished, it took the steps %q, want %q", got, want)
+			if got := strings.Join(steps, " "); got != want || (err != nil) != p.closeHangs {
+				t.Errorf("it took the steps %q and gave %v, want %q", got, err, want)
 			}
-			time.Sleep(time.Minute)
 		})
 	}
 }

@@ -34,7 +34,7 @@ const (
 	peerPatience = time.Minute
 	// A process exits as soon as it has finished its requests. It has as long as their
 	// timeouts allow, and then closeTime to close its modules, as when it stops for any other reason.
-	closeTime = control.SettleTimeout + control.CloseTimeout
+	closeTime = control.StopTimeout
 )
 
 // Process is a process on a machine that is up.

@@ -197,6 +197,12 @@ func (d *Driver) standingBy(now clock.Time, wall time.Time, active Rollout, fact
 	return Action{Commit: cmp.Or(d.noteWait(now, d.Standby), d.tidy(now, facts))}
 }
 
+// closeTime is the longest that a version's lease is renewed while it closes. The second part covers
+// both the news' way to its processes, and a Close that begins only as the first part ends.
+func (s *State) closeTime() time.Duration {
+	return control.CloseTimeout + max(s.Lease, control.LateCloseTimeout)
+}
+
 // awaitClose gives blue's modules the time that they are allowed to close in, with their lease and their writes.
 func (d *Driver) awaitClose(now clock.Time) (_ Action, waits bool) {
 	s := d.state
@@ -204,7 +210,7 @@ func (d *Driver) awaitClose(now clock.Time) (_ Action, waits bool) {
 		return Action{}, false
 	}
 	if closing := d.Leases.Closing(now, s.Blue.Version); len(closing) > 0 && d.overdue != s.Blue.Version {
-		if now.Sub(d.closingSince) < control.CloseTimeout+s.Lease {
+		if now.Sub(d.closingSince) < s.closeTime() {
 			return Action{Waiting: fmt.Sprintf("version %d is closing its modules", s.Blue.Version), Blockers: closing}, true
 		}
 		d.overdue = s.Blue.Version

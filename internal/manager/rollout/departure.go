@@ -65,7 +65,7 @@ func (d *Driver) fenceDeparted(now clock.Time, facts Facts, action Action) Actio
 	for i, v := range s.Departed {
 		allowed := s.Lease
 		if !v.Bad {
-			allowed += control.CloseTimeout
+			allowed = s.closeTime()
 		}
 		d.departedSince[v.Version] = cmp.Or(d.departedSince[v.Version], now)
 		if v.Fenced || now.Sub(d.departedSince[v.Version]) < allowed && len(d.Leases.ClosingAlone(now, v.Version)) > 0 {

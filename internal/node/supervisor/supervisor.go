@@ -127,7 +127,7 @@ type version struct {
 // New returns a supervisor with no orders.
 func New(config Config) *Supervisor {
 	s := &Supervisor{
-		config: config, closeTimeout: control.SettleTimeout + control.CloseTimeout, hostMemory: readHostMemory, changed: make(chan struct{}, 1),
+		config: config, closeTimeout: control.StopTimeout, hostMemory: readHostMemory, changed: make(chan struct{}, 1),
 		versions: map[control.Version]*version{}, profiles: map[control.Version]*control.Profile{},
 		usesIdleClass: canLeaveIdle(),
 	}
