@@ -329,6 +329,7 @@ func (m *member) sendProfile() {
 func (m *member) stop() error {
 	m.applying <- struct{}{}
 	m.agent.Drain()
+	go testimony.Leave(m.node, m.store.Testimonies()) // It may be killed before it has closed.
 	lastCall := time.Now().Add(drainOver)
 	outOfTime := func() bool {
 		since := time.Since(lastCall)
@@ -342,5 +343,6 @@ func (m *member) stop() error {
 		m.agent.Stop()
 		m.router.Close()
 		m.store.Close()
+		testimony.Leave(m.node, m.store.Testimonies())
 	})
 }
