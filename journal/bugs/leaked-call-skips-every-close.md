@@ -16,7 +16,7 @@ A task's attempt that never returned did the same: after SIGTERM, none of 100 ev
 - **How it showed:** That module never closed, so it stored none of its 100 events. A call from another process that never counts as leaked, such as one with no deadline, kept every module from closing.
 - **Cause:** `Close` had to follow its module's work, even when the process was about to be killed. And a stop's wait for calls had no bound of its own.
 - **Fix:** Where the process used to end, it now runs each `Close` that has not begun, and gives it 30 s. That is 90 s after the closing began, or at once in a sick process with only leaked calls.
-  The work under way first fares as if the lease had lapsed, so its caller is not told that it succeeded, and a task is tried again. The module stays busy until its work or its process ends, so `MaxReplicas` holds.
+  The work under way first fares as if the lease had lapsed, so its caller is not told that it succeeded, and an attempt counts as failed. The module stays busy until its work or its process ends, so `MaxReplicas` holds.
   A stop waits for calls and attempts until the longest timeout has passed, or the managers have found no request in flight.
 - **Cost:** A `Close` may overlap a call that hangs. Nodes and managers allow a stopping process up to 30 s more. If `Close` needs a mutex that the hung call holds, it still stores nothing, and a sick process takes 30 s longer to exit.
 - **Not taken:** Closing as soon as a call has leaked would make such a deploy quick. But a call that is only a few seconds late would then meet `Close`, which has always waited for it.

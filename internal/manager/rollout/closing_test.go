@@ -151,7 +151,7 @@ func TestBlueStaysWholeUntilARoundFindsNoProcessStirred(t *testing.T) {
 
 func TestAStandbyThatNeverClosesIsWaitedForOnce(t *testing.T) {
 	c := newCloser(t, true)
-	c.pass(control.CloseTimeout+5*c.state.Lease, true)
+	c.pass(control.CloseTimeout+control.LateCloseTimeout+4*c.state.Lease, true)
 	c.submit(Request{Build: Build{Binary: "c"}})
 	if c.pass(3*c.state.Lease, true); c.state.Active().Phase == Queued {
 		t.Error("the next deploy still waits for it")
@@ -161,7 +161,7 @@ func TestAStandbyThatNeverClosesIsWaitedForOnce(t *testing.T) {
 // Its process may stay until its node kills it, but it has had its time, and has no lease.
 func TestARetiredVersionThatIsStuckHoldsUpNoLaterOne(t *testing.T) {
 	c := newCloser(t, false)
-	c.pass(settleTime+control.CloseTimeout+5*c.state.Lease, true)
+	c.pass(settleTime+control.CloseTimeout+control.LateCloseTimeout+4*c.state.Lease, true)
 	c.expect(true)
 
 	c.status.Oldest = 3 // Version 2 exits as soon as it is asked to.
