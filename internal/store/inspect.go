@@ -37,6 +37,7 @@ func (s *server) registerUpkeep(mux *rpc.Mux) {
 	}
 	kv.OpPlanBackup.Handle(mux, func(_ context.Context, plan kv.BackupPlan) (none struct{}, _ error) {
 		s.backups.plan.Store(&plan)
+		s.wallClock.relay(plan.Clocks)
 		return none, nil
 	})
 	if database, ok := s.engine.(*postgres.Engine); ok {
@@ -90,7 +91,7 @@ func (s *server) inspect(ctx context.Context, _ struct{}) (found kv.Inspection, 
 		s.history.tenure.end()
 	}
 	if shipper := s.backups.current.Load(); shipper != nil {
-		found.Backup = shipper.state()
+		found.Backup, found.Time = shipper.state(), s.wallClock.read()
 	}
 	found.Members, found.Leader, found.Forwarded = members, leader, s.forwarder.lately.Load()
 	return found, err

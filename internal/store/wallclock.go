@@ -54,6 +54,9 @@ type wallClock struct {
 	// servers has the last offset of each server's clock, and offsets that of each shard's.
 	servers map[string]int64
 	offsets map[int]int64
+	// relayed has the shards' offsets as the managers last gave them, and answered when each shard's servers last gave theirs.
+	relayed  map[int]int64
+	answered [kv.MaxShards]clock.Time
 }
 
 // A clockReader asks a server for the time on its host.
@@ -124,6 +127,7 @@ func (w *wallClock) keep(ctx context.Context, read clockReader, settings kv.Sett
 			others = append(others, w.ask(ctx, read, kv.Settings{Map: settings.Map, Index: i}, false))
 		}
 	}
+	defer w.followRelayed(settings)
 	if !stale {
 		return
 	}
@@ -137,10 +141,38 @@ func (w *wallClock) keep(ctx context.Context, read clockReader, settings kv.Sett
 	}
 }
 
-// note sets a shard's offset.
+// relay takes kv.BackupPlan.Clocks. Any delay only makes the offsets too low.
+func (w *wallClock) relay(clocks map[int]kv.Instant) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.relayed = map[int]int64{}
+	for shard, reached := range clocks {
+		w.relayed[shard] = int64(reached) - monotonicMicros()
+	}
+}
+
+// followRelayed raises the offset of each other shard whose servers have not answered lately.
+func (w *wallClock) followRelayed(settings kv.Settings) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, i := range settings.Map.Present() {
+		silent := w.answered[i] == 0 || clock.Now().Sub(w.answered[i]) > clocksStaleAfter
+		if i != settings.Index && silent && w.relayed[i] > w.offsets[i] {
+			w.set(i, w.relayed[i])
+		}
+	}
+}
+
+// note sets the offset that a shard's servers have given.
 func (w *wallClock) note(shard int, offset int64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.answered[shard] = clock.Now()
+	w.set(shard, offset)
+}
+
+// set needs w.mu.
+func (w *wallClock) set(shard int, offset int64) {
 	if w.offsets == nil {
 		w.offsets = map[int]int64{}
 	}

@@ -75,6 +75,21 @@ func TestShardsDateCommitsByTheClockThatIsFurthestAhead(t *testing.T) {
 	}
 }
 
+func TestAShardThatIsCutOffFromAFasterClockHasItFromTheManagers(t *testing.T) {
+	t.Parallel()
+	for other, want := range map[string]bool{"cut off": true, "0s": false} {
+		synctest.Test(t, func(t *testing.T) {
+			w := new(wallClock)
+			w.relay(map[int]kv.Instant{1: kv.InstantOf(time.Now().Add(time.Hour)), 2: kv.InstantOf(time.Now().Add(time.Hour))})
+			if w.dates(t, firstOf([]string{"0s", "0m", "0h"}, []string{other, other, other}), 59*time.Minute) != want {
+				t.Errorf("the other shard's clocks are %q, and a commit is dated %v", other, instantAt(w.dating.Load()))
+			}
+			time.Sleep(time.Second) // The simulated answers that are left come in.
+		})
+	}
+}
+
+// Here the managers do not reach the slow shard either.
 func TestShardsThatAreCutApartOrderTheirCommits(t *testing.T) {
 	t.Parallel()
 	fast, slow := new(wallClock), new(wallClock)

@@ -16,7 +16,7 @@ that are over 2.5 s old. That pause is its cost. `TestCommitsKeepTheirOrderWhenA
 **Still open.** The order can be wrong while a leader cannot reach the fastest clock, if it has not heard that since it began, or since that was set.
 Take two histories in which shard A is an hour ahead and B cannot reach it. In one, a client writes to A and then to B, through different nodes. In the other, it writes to B and then to A.
 Both shards see the same messages at the same readings of their clocks, so they ship the same backup. To order them, a commit would have to wait for another shard, and one shard's loss would stop all.
-The managers or the target could pass the time on, but a shard may be cut off from those too, and must still serve. That would narrow the case, and was not built.
+The managers or the target could pass the time on, but a shard may be cut off from those too, and must still serve. That narrows the case, and is the third fix.
 
 **Test.** `TestShardsDateCommitsByTheClockThatIsFurthestAhead`. `TestShardsThatAreCutApartOrderTheirCommits` is an expected failure.
 
@@ -34,7 +34,11 @@ Every process gets the same messages at the same readings of its clock, so the b
 **An attempt that failed.** A shard that is backed up refused clients' writes unless it had heard every shard's clocks within 3 s. It cannot tell a shard that is cut off from one that is down.
 So with one of two shards stopped, a write to the other failed after 10 s (`TestWritesAfterAnOutageAreDatedAfterIt`). That turns any shard's outage into the whole store's, even with true clocks, and was undone.
 
-**A fix left to try.** A shard could refuse writes only if it hears neither every other shard nor the managers, which would pass on and log each shard's time.
-That would cost availability only in a double cut, and leave only the error from the clocks' rates. It has not been built.
+**Third fix.** Each shard tells the managers its time, and they give every shard's with the backup's plan, once a second. The leading manager counts on for a shard that is down.
+A leader goes by that for any shard whose servers it has not heard for 2.5 s. A delay only makes such a time too low, so it changes nothing where the clocks agree.
+It costs about 10 bytes for each shard in each plan. `TestAShardThatIsCutOffFromAFasterClockHasItFromTheManagers` failed without it.
+
+**What that leaves.** The order can be wrong if the managers are cut off from one of the two shards as well, or for some seconds after a clock is set during the cut. A relayed time is also late by two messages.
+To refuse writes in the double cut was not built. It would stop a healthy shard with true clocks whenever another is down and the managers' path to it is broken, and would still leave the other cases.
 
 The new tests passed 20 times under the race detector on busy cores.

@@ -42,6 +42,7 @@ type backupState struct {
 	reach     reach
 	// unshipped has, for each shard, when it was first seen to serve and not to ship in its present generation.
 	unshipped map[kv.ShardID]sighting
+	clocks    map[kv.ShardID]clockReading
 }
 
 // advance returns the reach that follows r, by the shards' accounts.

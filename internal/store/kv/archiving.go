@@ -46,6 +46,8 @@ type BackupPlan struct {
 	AtLeastAsBefore bool `cbor:",omitempty"`
 	// History comes from the managers, unless some run v0.7.0.
 	History *BackupHistory `cbor:",omitempty"`
+	// Clocks has a time that each shard's clock has reached, for a leader that cannot ask that shard.
+	Clocks map[int]Instant `cbor:",omitempty"`
 }
 
 // Stops reports whether p orders no backup.
