@@ -59,7 +59,7 @@ func requestCases() []Case {
 			note(http.NewResponseController(w).SetReadDeadline(time.Now().Add(200 * time.Millisecond)))
 			_, err := io.Copy(io.Discard, r.Body)
 			note(errors.Is(err, os.ErrDeadlineExceeded), r.ProtoMajor == 2 || os.IsTimeout(err))
-			w.WriteHeader(http.StatusRequestTimeout)
+			w.WriteHeader(http.StatusBadRequest)
 		}},
 		{Name: "cut short", Body: Text(Large), Stall: true, HalfClose: true, Only: http1, Unkeyed: true,
 			Serve: func(w http.ResponseWriter, r *http.Request, note Note) {

@@ -62,6 +62,29 @@ func TestEachOutcomeAndItsReplay(t *testing.T) {
 	}
 }
 
+func TestAHandlersStatusHasNoClientRepeatAnUnkeyedWrite(t *testing.T) {
+	for _, status := range []int{408, 417, 421} {
+		r := newRig(t, func(w http.ResponseWriter, r *http.Request) {
+			if w.WriteHeader(status); r.PathValue("name") == "stream" {
+				w.(http.Flusher).Flush()
+			}
+		})
+		for _, path := range []string{"/app/whole/", "/app/stream/"} {
+			r.expect(r.post(path, "body"), 400, "done", HandlerStatusHeader, strconv.Itoa(status))
+			r.expect(r.post(path, "body", keyHeader, path), status, "done", HandlerStatusHeader, "")
+			r.expect(r.post(path, "body", keyHeader, path), status, "done", OriginalVersionHeader, "1")
+		}
+		address, client := r.listen(1)
+		read, err := client.Get("http://" + address + "/app/whole/")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if read.Body.Close(); read.StatusCode != status {
+			t.Errorf("a GET got %s in place of %d", read.Status, status)
+		}
+	}
+}
+
 func TestOnlyTheSameRequestGetsAReplay(t *testing.T) {
 	r := newRigWithCallers(t, echo, "x-tenant")
 	r.expect(r.post("/only", "a", keyHeader, "k", "Authorization", "alice"), 200, "done")

@@ -85,8 +85,22 @@ func (q *request) writeDone(answer *relay.Answer) {
 	q.setTrailer(answer.Trailer)
 }
 
-// makeHead sets head from a handler's header, and returns the status to send. Proxies send
-// a request again after a 503, and clients after gRPC's UNAVAILABLE, so a handler's own is never passed on.
+// statusToSend replaces a handler's status if it says that the request has not run. Proxies send a request again
+// after a 503, and clients after a 408, 417 or 421. The last three do a read or a keyed request no harm.
+func (q *request) statusToSend(status int) int {
+	switch status {
+	case http.StatusServiceUnavailable:
+		return http.StatusInternalServerError
+	case http.StatusRequestTimeout, http.StatusExpectationFailed, http.StatusMisdirectedRequest:
+		if q.key == "" && q.r.Method != http.MethodGet && q.r.Method != http.MethodHead {
+			return http.StatusBadRequest
+		}
+	}
+	return status
+}
+
+// makeHead sets head from a handler's header, and returns the status to send. Clients send
+// a request again after gRPC's UNAVAILABLE, so a handler's own is never passed on.
 func (q *request) makeHead(status int, fields relay.Fields) int {
 	q.head = withoutOwnHeaders(fields.List(q.head, q.headValues))
 	q.head = q.head.Set(OutcomeHeader, outcomeNames[done:done+1:done+1]).Set(RequestIDHeader, q.id[:])
@@ -94,9 +108,9 @@ func (q *request) makeHead(status int, fields relay.Fields) int {
 		q.head = q.head.Set(VersionHeader, q.version.inHeader)
 	}
 	q.shareAnswer()
-	if status == http.StatusServiceUnavailable {
+	if sent := q.statusToSend(status); sent != status {
 		q.head = q.head.Set(HandlerStatusHeader, []string{strconv.Itoa(status)})
-		status = http.StatusInternalServerError
+		status = sent
 	}
 	code := q.head.Values("Grpc-Status")
 	q.noteGRPCStatus(code)
