@@ -93,3 +93,26 @@ func TestProxiesPassOnThatAClientHasHungUp(t *testing.T) {
 		}
 	}
 }
+
+func TestProxiesCallNoRequestInvalidOnceTheyHavePassedItOn(t *testing.T) {
+	t.Parallel()
+	needProxies(t)
+	gateways, arrived, _ := heldGateways(t)
+	for proxy, start := range proxies {
+		address := hostOf(start(t, gateways...))
+		for _, kept := range []bool{false, true} {
+			conn := must.Have(net.Dial("tcp", address))(t)
+			defer conn.Close()
+			if kept {
+				fmt.Fprint(conn, "GET / HTTP/1.1\r\nHost: x\r\n\r\n")
+				must.Have(conn.Read(make([]byte, 4096)))(t)
+			}
+			fmt.Fprint(conn, "POST /hold HTTP/1.1\r\nHost: x\r\nContent-Length: 0\r\n\r\n")
+			<-arrived
+			must.Pass(t, conn.(*net.TCPConn).CloseWrite())
+			if told, _ := io.ReadAll(conn); len(told) > 0 { // A reset says nothing either.
+				t.Errorf("after a half-close, %s said %q (on a kept connection: %v)", proxy, told, kept)
+			}
+		}
+	}
+}

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/placewell/placewell/internal/base/must"
 )
 
 // A browser sends its request again if the upload breaks, unless the answer is an error.
@@ -37,5 +39,20 @@ func TestASuccessLetsItsUploadEnd(t *testing.T) {
 			}
 			r.expectRuns(1)
 		})
+	}
+}
+
+// HAProxy may drop an answer that it has yet to read when a write fails.
+func TestAnErrorLetsAProxysUploadEnd(t *testing.T) {
+	r := newRig(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) })
+	r.config.Proxies = must.Get(ParseProxies([]string{"127.0.0.1"}))
+	address, _ := r.listen(1)
+	conn := must.Have(net.Dial("tcp", address))(t)
+	defer conn.Close()
+	body := make([]byte, 32<<20) // more than the sockets hold
+	fmt.Fprintf(conn, "POST /only HTTP/1.1\r\nHost: h\r\nX-Forwarded-For: 192.0.2.1\r\nContent-Length: %d\r\n\r\n", len(body))
+	must.Have(conn.Write(body))(t)
+	if line, err := bufio.NewReader(conn).ReadString('\n'); line != "HTTP/1.1 403 Forbidden\r\n" {
+		t.Errorf("it got %q, %v", line, err)
 	}
 }

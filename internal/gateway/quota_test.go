@@ -2,14 +2,20 @@ package gateway
 
 import (
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/must"
 	notices "github.com/placewell/placewell/internal/cluster/notice"
+	"github.com/placewell/placewell/internal/gateway/express"
 )
 
 func TestRoutesThatTakeAllTheyCanLeaveRoom(t *testing.T) {
@@ -115,4 +121,41 @@ func TestUnreadAnswersHoldMemoryButNoTurn(t *testing.T) {
 		r.expect(r.post("/app/a/", ""), http.StatusServiceUnavailable, "refused")
 		r.expect(r.post("/only", "body"), http.StatusOK, "done")
 	})
+}
+
+func TestAClientOfStreamsGivesUpItsConnectionWhenDescriptorsAreShort(t *testing.T) {
+	r := newRig(t, func(w http.ResponseWriter, _ *http.Request) { w.(http.Flusher).Flush() })
+	var before syscall.Rlimit
+	must.Pass(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &before))
+	must.Pass(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 16, Max: before.Max}))
+	server := express.New(r.Server(), r)
+	must.Pass(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &before))
+	listener := must.Have(net.Listen("tcp", "127.0.0.1:0"))(t)
+	go func() { _ = server.Serve(listener) }()
+	defer server.Close()
+	const clients = 20
+	var served atomic.Int32
+	var callers sync.WaitGroup
+	for range clients {
+		callers.Go(func() {
+			client := &http.Client{Transport: new(http.Transport), Timeout: time.Minute}
+			defer client.CloseIdleConnections()
+			count := sync.OnceFunc(func() { served.Add(1) })
+			for served.Load() < clients && !t.Failed() {
+				response, err := client.Get("http://" + listener.Addr().String() + "/app/a/")
+				if err != nil {
+					t.Error(err)
+					return
+				}
+				_, err = io.ReadAll(response.Body)
+				switch response.Body.Close(); {
+				case err == nil && response.StatusCode == http.StatusOK && !response.Close:
+					count()
+				case err != nil || response.Header.Get(OutcomeHeader) != "refused":
+					t.Errorf("it got %s and %v, and was told of the end: %v", response.Status, err, response.Close)
+				}
+			}
+		})
+	}
+	callers.Wait()
 }

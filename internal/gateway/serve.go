@@ -30,12 +30,17 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		q.local = addr.AddrPort()
 	}
 	q.serve()
-	if q.bodyStreamed && !q.bodyEnded && r.ProtoMajor == 1 && q.match.entry != nil && q.outcome == done && q.status < http.StatusBadRequest {
-		// If its upload breaks, a browser ignores a success and sends the request again.
+	if q.bodyStreamed && !q.bodyEnded && r.ProtoMajor == 1 && q.match.entry != nil && q.answerNeedsUpload() {
 		(*client)(q).closeAfterResponse()
 		express.Linger(r, q.match.entry.Timeout)
 	}
 	q.free()
+}
+
+// answerNeedsUpload reports whether the answer could be lost if the request's upload broke.
+// A browser then ignores a success and sends the request again, and HAProxy may drop any answer.
+func (q *request) answerNeedsUpload() bool {
+	return q.outcome == done && q.status < http.StatusBadRequest || q.gateway.config.Proxies.trusts(withoutPort(q.r.RemoteAddr))
 }
 
 // ServeExpress is ServeHTTP for a request in the lane.
@@ -62,7 +67,7 @@ func (q *request) serve() {
 		q.tell(errBadRequestID)
 		return
 	}
-	if !entered {
+	if !entered || q.lane == nil && express.Overstays(q.r) {
 		q.tell(errOverloaded)
 		return
 	}

@@ -7,7 +7,8 @@
 - **Fix:** At 15/16 of the descriptors the port accepts nothing, and new connections wait in the kernel. From just below that, each HTTP/1 response is the last on its connection, which races with no request.
   A hard limit needs an exact count. The old one counted a stream twice and a WebSocket not at all, so each connection now counts from its accept to its close.
 - **Cost:** One atomic load for each response.
-- **What remains:** A chunked stream that goes straight to an HTTP/1 client does not end its connection, since Node's `fetch` would take a broken one for whole. Any other response does, and so does a second of rest.
+- **Streams:** A chunked stream that goes straight to an HTTP/1 client cannot say `close`, since Node's `fetch` would take a broken one for whole. So the next request on its connection is refused, and that ends it.
+  Closing unannounced would leave that request's outcome unknown. The test is `TestAClientOfStreamsGivesUpItsConnectionWhenDescriptorsAreShort`.
 - **Tests:** `TestClientsGetOnlyTheirShareOfTheDescriptorsAndAllAreAnswered` failed without the limit. It and `TestAConnectionCountsUntilItClosesHoweverItIsServed` passed 20 runs beside a CPU load.
 
 ## HTTP/2, and other ways to keep a connection

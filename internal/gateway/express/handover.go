@@ -65,6 +65,8 @@ type handover struct {
 	// closed may be called more than once.
 	closed      func()
 	lingerUntil time.Time
+	// toldToEnd counts the latest HTTP/1 requests in a row that were each meant to be the last.
+	toldToEnd int
 }
 
 // secureHandover is how net/http learns that a handover has TLS.
@@ -149,10 +151,14 @@ func (s *Server) serveInFull(w http.ResponseWriter, r *http.Request) {
 	if ok {
 		h.take()
 	}
-	if s.endsConnections() {
+	last := s.endsConnections()
+	if last {
 		w.Header().Set("Connection", "close") // On HTTP/2 this sends GOAWAY.
 	}
 	if ok && r.ProtoMajor == 1 {
+		if h.toldToEnd++; !last {
+			h.toldToEnd = 0
+		}
 		h.framing.serve(s.handler, w, r)
 		return
 	}

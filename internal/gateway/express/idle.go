@@ -51,6 +51,13 @@ func (s *Server) endsConnections() bool {
 	return s.closing.Load() || int(s.open.Load()) >= s.mostConns-s.mostConns/32
 }
 
+// Overstays reports whether the previous response on a request's connection should have been the last, and room is still short.
+// The handler must then give one that can say so, or a client of streams would keep its place for good. Only that handler may call it.
+func Overstays(r *http.Request) bool {
+	h, ok := r.Context().Value(handoverKey{}).(*handover)
+	return ok && h.toldToEnd > 1
+}
+
 // noteState keeps track of the connections that net/http has. One that has yet to send a whole head is idle.
 func (s *Server) noteState(conn net.Conn, state http.ConnState) {
 	if state == http.StateNew {
