@@ -143,3 +143,32 @@ The other changes add cases, turn an expected failure into an ordinary test, mov
 | Continuous backup | A contested target is not pruned, and a restore may need `--history`, which are costs of a fix | No |
 | Transactions | An `Update` that changes nothing may still write. A write that meets a lock may abort its transaction if a call beside it uses the same key | No |
 | Limits | A chunked stream to an HTTP/1 client keeps its connection when descriptors are short | No |
+
+## Tests that changed after 5321436a
+
+This is a model's review. A model that wrote none of the changes read every change to an existing test from 5321436a to e5dffa3d, and those to the manual from b297cf90.
+It ran no test. No test was deleted, no seed or CI script was changed, and no skip was added. `TestACloneOfOnlyAShardThatIsDownIsNoPartOfTheOriginal` is a new expected failure, and is in the known issues.
+
+| Test | Verdict |
+| --- | --- |
+| `TestAStandbyThatNeverClosesIsWaitedForOnce`, and `TestARetiredVersionThatIsStuckHoldsUpNoLaterOne` | **Eased in timing.** They allow a hung version 124 s, where they allowed 95 s. The managers' own limit rose from 91 s to 120 s, as a recorded cost of the late `Close`, so the slack is still 4 s |
+| `TestALeakedCallSkipsNoStepOfAStop` | Another rule, checked more strictly: seven cases for three, and each step's second. A stop now gives up on a live call. The test supplies its own `outOfTime`, so it does not check the real rule for when |
+| Seven tests of contested targets in `histories_test.go` and `histories_return_test.go` | Another rule, as strict. They require a refusal without a name, and then the same chains and instants by name |
+| `TestShardsThatACopyAddsOrRemovesAreNoPartOfTheOriginal`, and `TestAContestedBackupIsAProblemAndGoesOnUnpruned` | The same assertions, but by name. **They no longer check a choice without a name**, and should require its refusal |
+| The fixture `site.ship` | It now notes a tenure, as servers do. So its tests no longer cover shipped chains without one, as an earlier release wrote them |
+| The handlers' case "read deadline" | As strict about the deadline. It answers 400 for 408, which the gateway now rewrites. `TestAHandlersStatusHasNoClientRepeatAnUnkeyedWrite` checks that |
+| `TestAShardKeepsItsBackupBesideASnapshotThatShipsFirst` | Stricter, by one assertion |
+| `TestAPanelWaitsForEveryProcessThatRuns`, and `TestTheMapFollowsAShardWhileTheManagersDisksAreFull` | As strict. Their setup moved into a function |
+
+The other changes only add tests or a comment.
+
+### Promises that were weakened
+
+| Page | Change |
+| --- | --- |
+| Programming (MOD-3) | `Close` no longer always follows its module's last call. It may run beside work that hangs |
+| Limits (LIM-5), and Containers | A stopping process may take 30 s more than its 90 s. A container needs six and a half minutes of grace, where it needed six |
+| Limits (LIM-8) | A replaced process is killed 150 s after the longest `Timeout`, where the page said 10 s. **Only 30 s of that is the fix's cost.** The code already allowed 120 s, so the rest fits the promise to the code |
+| Continuous backup | Every contested target needs `--history`. Confirming a restored plan needs a leader that has run since before the loss. A history ends where a clone took over a shard that is down, until that returns |
+| HTTP | A handler's 408, 417 or 421 becomes 400 for a request that has no key and is no `GET` or `HEAD` |
+| Limits | When descriptors are short, the request that follows a chunked stream on its connection is refused. That replaces the exception by which the connection was kept |
