@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"slices"
 	"syscall"
 )
 
@@ -60,10 +61,17 @@ func (a access) makeFolders(root *os.Root, name string) error {
 
 // grant reports no failure, since some file systems take modes and owners only from their mount's options.
 func (a access) grant(file *os.File, mode fs.FileMode) {
-	if info, err := file.Stat(); err == nil && info.Mode().Perm() != mode.Perm() {
+	if info, err := file.Stat(); err == nil && info.Mode().Perm() != mode.Perm() && staysShared(info) {
 		_ = file.Chmod(mode)
 	}
 	if a.user != 0 {
 		_ = file.Chown(a.user, -1)
 	}
+}
+
+// staysShared reports whether a chmod leaves the set-group-ID bit alone. It clears that unless the caller is root or in the file's group.
+func staysShared(info fs.FileInfo) bool {
+	groups, _ := os.Getgroups() // With none, the mode is left as it is.
+	return info.Mode()&fs.ModeSetgid == 0 || os.Geteuid() == 0 ||
+		slices.Contains(append(groups, os.Getegid()), int(info.Sys().(*syscall.Stat_t).Gid))
 }
