@@ -7,6 +7,8 @@ import (
 	"syscall"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/placewell/placewell/internal/base/must"
 )
 
@@ -24,12 +26,16 @@ func TestAServerOutsideADirectorysGroupKeepsItShared(t *testing.T) {
 
 	access, made := must.Have(accessTo(root))(t), make(chan error)
 	go func() {
-		runtime.LockOSThread() // The thread changes its user, and ends with this goroutine.
+		runtime.LockOSThread() // The thread gives up its user and capabilities, and ends with this goroutine.
 		if privileged {
 			if _, _, errno := syscall.RawSyscall(syscall.SYS_SETRESUID, unchanged, server, unchanged); errno != 0 {
 				made <- errno
 				return
 			}
+		}
+		if err := unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &new([2]unix.CapUserData)[0]); err != nil {
+			made <- err
+			return
 		}
 		made <- access.makeFolders(root, "chain/log")
 	}()
