@@ -12,4 +12,5 @@ the folder got the servers' own group.
 
 **Cost.** Its umask then applies to those folders, as in v0.7.0. No tester has tried this fix.
 
-**Test.** `TestAServerOutsideADirectorysGroupKeepsItShared`, which shows the bug only as root.
+**Test.** `TestAServerOutsideADirectorysGroupKeepsItShared`, which shows the bug only as root. Its first form passed without the fix, since it looked at
+the inner folder, which gets the bit again with the wrong group. Kept capabilities were a wrong guess at the reason.

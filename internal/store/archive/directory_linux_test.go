@@ -40,7 +40,7 @@ func TestAServerOutsideADirectorysGroupKeepsItShared(t *testing.T) {
 		made <- access.makeFolders(root, "chain/log")
 	}()
 	must.Pass(t, <-made)
-	if mode := must.Have(root.Stat("chain/log"))(t).Mode(); mode&(fs.ModeSetgid|0o050) != fs.ModeSetgid|0o050 {
+	if mode := must.Have(root.Stat("chain"))(t).Mode(); mode&(fs.ModeSetgid|0o050) != fs.ModeSetgid|0o050 {
 		t.Errorf("the folder has the mode %v, which shuts the directory's group out", mode)
 	}
 }
