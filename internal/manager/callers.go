@@ -29,9 +29,9 @@ const (
 	datedByV07Key = records.Key[bool]("upgraded to v0.7.0")
 )
 
-// mayHaveHadV05 reports whether gateways of v0.5.0 may have served until now, which raising the format then records.
+// mayHaveHadV05 reports whether gateways of v0.5.0 may have served until now, which migrate then records.
 func (r *leaderState) mayHaveHadV05() (bool, error) {
-	if r.upgraded() || r.state().Last == 0 {
+	if r.state().Last == 0 {
 		return false, nil
 	}
 	log := r.group.State()
@@ -52,13 +52,6 @@ func (r *leaderState) checkCallerHeader(id, header string) error {
 	if !r.changesCallerHeader(header) {
 		return nil
 	}
-	undated, err := r.mayHaveHadV05()
-	if undated && err == nil {
-		err = r.requireUpgraded("a change of CallerHeader")
-	}
-	if err != nil {
-		return err
-	}
 	last, err := unboundKeysKey.Get(r.group.State())
 	if err != nil || last.IsZero() {
 		return err
@@ -71,10 +64,10 @@ func (r *leaderState) checkCallerHeader(id, header string) error {
 	}
 	const risk = "it changes CallerHeader, so a key that a gateway of %s has stored could run again; "
 	if !told {
-		return fmt.Errorf(risk+"no node has yet told this leader its --keep-keys", release.Retired)
+		return fmt.Errorf(risk+"no node has yet told this leader its --keep-keys", release.Unnumbered)
 	}
 	if wait := time.Until(last.Add(unboundKeysSlack + keep.Longest(state.Serving.Build.Timeout))); wait > 0 {
-		return fmt.Errorf(risk+"the last of those keys expires in %v", release.Retired, wait.Round(time.Second))
+		return fmt.Errorf(risk+"the last of those keys expires in %v", release.Unnumbered, wait.Round(time.Second))
 	}
 	return nil
 }

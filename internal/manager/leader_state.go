@@ -114,12 +114,13 @@ func (r *leaderState) load() error {
 	listings, err8 := listingKeys.All(log)
 	raised, errRaised := upgradedKey.Get(log)
 	r.raised.Store(raised)
+	migrated, errMigrated := migratedKey.Get(log)
 	alone, errAlone := aloneKey.Get(log)
 	r.alone.Store(alone)
 	restorer, errRestorer := records.Restorer.Get(log)
 	r.restorer.Store(&restorer)
 	servers, errServers := serversKey.Get(log)
-	if err := errors.Join(r.loadDescent(log), errRestorer, errServers, errRaised, errAlone, err1, err2, err3, err4, err5, err6, err7, err8, r.enforceLogged()); err != nil {
+	if err := errors.Join(r.loadDescent(log), errRestorer, errServers, errRaised, errMigrated, errAlone, err1, err2, err3, err4, err5, err6, err7, err8, r.enforceLogged()); err != nil {
 		return err
 	}
 	if state == nil {
@@ -142,7 +143,7 @@ func (r *leaderState) load() error {
 	r.driver = rollout.NewDriver(clock.Now(), state, slices.Collect(maps.Keys(holders)))
 	// A standby puts off the start of the window, so it is no longer than that.
 	r.driver.RollbackWindow, r.driver.Standby = r.RollbackWindow, min(r.Standby, cmp.Or(r.RollbackWindow, r.Standby))
-	if err := errors.Join(r.unseal(releases), r.resealPlans(plans)); err != nil {
+	if err := errors.Join(r.unseal(releases), r.resealPlans(plans, migrated)); err != nil {
 		return err
 	}
 	r.releases, r.plans, r.placers = releases, plans, map[control.Version]*placer{}
@@ -158,6 +159,11 @@ func (r *leaderState) load() error {
 		}
 	}
 	r.healer = newHealer(r, servers)
+	if !migrated {
+		if err := r.migrate(); err != nil {
+			return err
+		}
+	}
 	_ = r.requireUpgraded("") // A new cluster is upgraded before its first command. Otherwise awaitUpgrade tries again.
 	return nil
 }
@@ -167,7 +173,7 @@ func (r *leaderState) newStorekeeper(shards *kv.Map) *storekeeper.Keeper {
 		Logger: r.Logger, Dialer: r.Dialer, Credential: r.Credential, Authority: r.Authority, Notices: &r.notices,
 		Log: r.group.State, Commit: r.commit, End: r.end, Deciding: r.deciding, Rollouts: r.state, Changed: &r.changed,
 		Confirm: r.confirm, Witnesses: r.storeWitnesses, Upgraded: r.upgraded, RequireUpgraded: r.requireUpgraded,
-		CheckNewShard: r.checkNewShard, CheckAllReadLists: r.checkAllReadLists, UnfitToLead: r.unfitToLead,
+		CheckNewShard: r.checkNewShard, UnfitToLead: r.unfitToLead,
 		Fleet:   func() fleet.Snapshot { return r.fleet.Snapshot() },
 		Advance: func(next *rollout.State) error { return r.advance(next, nil) },
 	}, shards)
@@ -180,6 +186,7 @@ func (r *leaderState) run() {
 	r.mu.Unlock()
 	r.jobs.Go(func() { r.fleet.Run(r.ctx) })
 	r.jobs.Go(r.awaitUpgrade)
+	r.jobs.Go(r.reseal)
 	r.jobs.Go(r.roster.run)
 	r.jobs.Go(r.revoker.run)
 	r.jobs.Go(r.inventory.run)

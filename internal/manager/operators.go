@@ -42,7 +42,7 @@ func operatorOf(ctx context.Context) rpc.Peer {
 
 func (r *leaderState) beginCommand(ctx context.Context, line string) (uint64, error) {
 	author, words := operatorOf(ctx), line
-	if r.upgraded() && len(line) <= admin.MaxCommandLine { // An argument may be a secret in the wrong place.
+	if len(line) <= admin.MaxCommandLine { // An argument may be a secret in the wrong place.
 		words = quotes.Mark(line, " ")
 		words = strings.ToValidUTF8(words[:min(len(words), admin.MaxCommandLine)], "")
 	}
@@ -103,7 +103,7 @@ func (m *manager) record(report auditlog.Report) error {
 		return err
 	}
 	marked := quotes.MarkFromString(report.Text) // A deed quotes the names that the command was given.
-	if report.Each && r.upgraded() {
+	if report.Each {
 		report.Text = marked
 	}
 	r.deciding.Lock()

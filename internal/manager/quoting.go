@@ -63,14 +63,14 @@ func showQuotes[T any](ctx context.Context, r *leaderState, value T) (T, error) 
 // loggedRollouts unseals their quotes, which are longer sealed, and would be clipped.
 func (r *leaderState) loggedRollouts(log replica.Getter) (*rollout.State, error) {
 	state, err1 := rolloutsKey.Get(log)
-	upgraded, err2 := upgradedKey.Get(log)
+	migrated, err2 := migratedKey.Get(log)
 	if err := errors.Join(err1, err2); err != nil {
 		return nil, err
 	}
 	for i := 0; state != nil && i < len(state.Rollouts); i++ {
 		each := &state.Rollouts[i]
 		for _, text := range []*string{&each.Reason, &each.Evidence, &each.Regression} {
-			if *text = r.openFormer(*text); !upgraded { // The previous release marked none.
+			if *text = r.openFormer(*text); !migrated { // The release that wrote them marked none.
 				*text = quotes.MarkOnce(*text, ": ")
 			}
 		}

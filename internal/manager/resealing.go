@@ -58,12 +58,13 @@ func (r *leaderState) resealAudit(below uint64) (next uint64, _ error) {
 }
 
 // resealPlans changes logged plans in place, and logs them again. No placer may have started.
-func (r *leaderState) resealPlans(plans map[uint64]*planner.State) error {
+// Unless they are marked, they come from a release that did not mark its quotes.
+func (r *leaderState) resealPlans(plans map[uint64]*planner.State, marked bool) error {
 	for version, plan := range plans {
 		changed := false
 		for i, module := range plan.Modules {
 			cause := r.openFormer(module.Crashed)
-			if !r.upgraded() {
+			if !marked {
 				cause = quotes.MarkOnce(cause, ": ")
 			}
 			plan.Modules[i].Crashed, changed = cause, changed || cause != module.Crashed

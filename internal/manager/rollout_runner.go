@@ -99,7 +99,7 @@ func (c *rolloutRunner) refused() {
 
 // observe gathers the facts about the newest version.
 func (c *rolloutRunner) observe() rollout.Facts {
-	facts := rollout.Facts{StoreFloor: c.stores.Floor(), Fenced: c.fencer.fenced(), Upgrading: !c.upgraded()}
+	facts := rollout.Facts{StoreFloor: c.stores.Floor(), Fenced: c.fencer.fenced()}
 	state, placers := c.running()
 	facts.Judging = c.judging.progress(state.Active())
 	if len(placers) == 0 {

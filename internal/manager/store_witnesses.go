@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/placewell/placewell/internal/base/clock"
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/manager/fleet"
@@ -37,7 +36,7 @@ func (r *leaderState) storeWitnesses(since clock.Time) (witnesses []storekeeper.
 	return witnesses
 }
 
-// possibleWitnesses returns a test that fails only for a node that is known to have ended, or to run release.Previous.
+// possibleWitnesses returns a test that fails only for a node that is known to have ended.
 func possibleWitnesses(logged map[uint64]listing, snapshot fleet.Snapshot) func(name string, id control.Incarnation) bool {
 	listings := maps.Clone(logged)
 	maps.Copy(listings, formerListings(logged, snapshot))
@@ -62,7 +61,7 @@ func possibleWitnesses(logged map[uint64]listing, snapshot fleet.Snapshot) func(
 			return displaced[id]
 		default:
 			left := n.Leaving && n.Empty() || l.Left && l.Incarnation == id
-			return n.Machine.Release >= release.Current && (n.Up || !left)
+			return n.Up || !left
 		}
 	}
 }

@@ -7,9 +7,7 @@ import (
 	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
-	"github.com/placewell/placewell/internal/manager/auditlog"
 	"github.com/placewell/placewell/internal/manager/records"
-	"github.com/placewell/placewell/internal/manager/rollout"
 )
 
 // The log holds a part that the previous release does not know only after its format
@@ -20,7 +18,7 @@ import (
 // format instead, so raising that any sooner would cost the group its majority.
 
 // upgradedKey is set by the first command of the raised format.
-const upgradedKey = records.Key[bool]("upgraded to v0.8.0")
+const upgradedKey = records.Key[bool]("upgraded to v0.9.0")
 
 // upgraded reports whether the log may hold parts that are new in this release.
 func (r *leaderState) upgraded() bool { return r.raised.Load() }
@@ -51,22 +49,7 @@ func (r *leaderState) requireUpgraded(what string) error {
 	r.deciding.Lock()
 	defer r.deciding.Unlock()
 	// Every leader reads the rollouts, so an earlier one that starts from a copy of this state stops there.
-	writes := append(r.sealAll(), upgradedKey.Set(true), rolloutsKey.Set(r.state()))
-	audited, err := auditlog.Page(r.group.State(), 0)
-	if err != nil {
-		return err
-	}
-	if r.state().Last > 0 || audited != nil {
-		writes = append(writes, unsealedKey.Set(true))
-	}
-	undated, err := r.mayHaveHadV05()
-	if err != nil {
-		return err
-	}
-	if undated {
-		writes = append(writes, unboundKeysKey.Set(time.Now()))
-	}
-	if err := r.commitAs(records.Current, writes...); err != nil {
+	if err := r.commitAs(records.Current, upgradedKey.Set(true), rolloutsKey.Set(r.state())); err != nil {
 		return err
 	}
 	r.raised.Store(true)
@@ -74,24 +57,19 @@ func (r *leaderState) requireUpgraded(what string) error {
 	return nil
 }
 
-// awaitUpgrade raises the format as soon as it can be, and then seals what that allows.
+// awaitUpgrade raises the format as soon as it can be.
 func (r *leaderState) awaitUpgrade() {
 	for !r.upgraded() && sleep.For(r.ctx, 100*time.Millisecond) {
 		_ = r.requireUpgraded("") // It is tried again.
 	}
-	r.reseal()
 }
 
 // checkMembersCanRun refuses a build of this release while a manager, or a node that is up, runs the previous one.
-// It refuses a build of release.Merging that could not read the shard map.
 func (r *leaderState) checkMembersCanRun(program *control.Program) error {
-	switch {
-	case program.Release >= release.Current:
-		return r.requireMembersUpgraded("a program that is built with " + program.Release.String())
-	case program.Release == release.Merging && r.stores.Map().Listed():
-		return fmt.Errorf("%s cannot use a store in which a shard has been removed or a slot moved; build it with %s", program.Release, release.Current)
+	if program.Release < release.Current {
+		return nil
 	}
-	return nil
+	return r.requireMembersUpgraded("a program that is built with " + program.Release.String())
 }
 
 func (r *leaderState) requireMembersUpgraded(what string) error {
@@ -107,19 +85,6 @@ func (r *leaderState) requireMembersUpgraded(what string) error {
 func (r *leaderState) checkLibrary(origin control.Version) error {
 	if build := r.release(origin); build != nil {
 		return build.Program.CheckLibrary()
-	}
-	return nil
-}
-
-// checkAllReadLists refuses a map that lists its slots while a build of release.Merging may need to read it.
-func (r *leaderState) checkAllReadLists() error {
-	const what = "removing a shard or moving a slot"
-	builds := r.state().Builds()
-	for _, build := range builds {
-		if known := r.release(build.Origin); known != nil && known.Program.Release == release.Merging {
-			return fmt.Errorf("%s needs every build that runs, or that a rollback can reach, to be built with %s or later, and that of version %d is built with %s; "+
-				"rollbacks reach the last %d deploys, and each `placewell deploy --again` counts", what, release.Previous, build.Origin, release.Merging, rollout.MaxBuilds)
-		}
 	}
 	return nil
 }

@@ -25,7 +25,6 @@ func (n *node) apply(orders control.Orders) {
 	n.orders = orders
 	n.gateway.SetEvacuated(orders.Closed)
 	n.gateway.WithholdAnswers(orders.LostWrites)
-	n.store.ExpectUpgraded(orders.UpgradedShards)
 	if orders.Stores != nil {
 		n.store.SetMap(orders.Stores)
 	}

@@ -134,7 +134,6 @@ func (g *Group) copyAhead(ctx context.Context, leader copySource) (struct{}, err
 }
 
 func (g *Group) replace(ctx context.Context, r replacement) (struct{}, error) {
-	// An operator of release.Previous has not checked this.
 	conn, err := g.dial(r.To)
 	if err != nil {
 		return struct{}{}, err

@@ -46,7 +46,6 @@ func (s *server) register(server *rpc.Server) {
 	s.registerUpkeep(all)
 	roles := pki.Operators(pki.Process, pki.Node, pki.Store, pki.Manager)
 	server.Handle(kv.Service, roles, func(_ context.Context, peer rpc.Peer) rpc.Handler {
-		s.history.reminders.meet(peer)
 		if peer.Role == pki.Process || peer.Role == pki.Node {
 			return records.Serve
 		}

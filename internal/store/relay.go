@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/store/engine"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/rpc"
@@ -84,7 +83,7 @@ func (r *relay) run(ctx context.Context) {
 			if l.count++; l.count == 1 {
 				due = append(due, l)
 			}
-			if l.mark != mark && l.Release() >= release.Current {
+			if l.mark != mark {
 				l.mark, receipt.Mark = mark, mark
 			}
 			l.receipts = receipt.Append(l.receipts)

@@ -9,11 +9,8 @@ import (
 
 	"github.com/placewell/placewell/internal/base/fanout"
 	"github.com/placewell/placewell/internal/base/outcome"
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/shard"
-	"github.com/placewell/placewell/internal/transport/pki"
-	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 var errUnreminded = outcome.Refused("this server has yet to hear from the leading manager whether the shard has lost writes")
@@ -29,7 +26,7 @@ type reminders struct {
 	outdated atomic.Pointer[kv.Reminder]
 	asking   atomic.Bool
 	// expected makes the server wait for a reminder whatever its rows say, since they may have gone back.
-	// It ends when the server finds no shard in them, or meets a manager that sends none.
+	// It ends when the server finds no shard in them.
 	expected atomic.Bool
 
 	mu sync.Mutex
@@ -46,13 +43,6 @@ func (r *reminders) leastSince(now uint64) uint64 {
 	}
 	r.lastRead = max(r.lastRead, now)
 	return r.staleBefore
-}
-
-// meet takes note of a caller. While a manager of the previous release runs, no shard has been promised reminders.
-func (r *reminders) meet(peer rpc.Peer) {
-	if peer.Role == pki.Manager && peer.Release < release.Current {
-		r.expected.Store(false)
-	}
 }
 
 // evidence is what a server knew before it read some rows. Those must descend from all its marks.

@@ -231,7 +231,6 @@ func (m *member) apply(old, now control.ProcessOrders) {
 	if now.Revoked != old.Revoked {
 		m.credential.Revoke(now.Revoked)
 	}
-	m.store.ExpectUpgraded(now.UpgradedShards)
 	if now.Stores != old.Stores {
 		m.store.SetMap(now.Stores)
 	}

@@ -10,15 +10,14 @@ import "fmt"
 // Number orders the releases.
 type Number int
 
-// The releases that this one knows.
+// The releases that this one knows. Members and builds of any before Previous are refused.
 const (
-	// Retired stands for v0.5.0 and all before it, which give no number. They are refused.
-	Retired Number = iota
-	// Merging is v0.6.0. Its servers and commands are refused. Programs that were built with
-	// it still run, since only they can merge a stored record that has several forms.
-	Merging
-	Previous
-	Current
+	// Unnumbered stands for v0.5.0 and all before it, which give no number.
+	Unnumbered Number = 0
+	// Previous is v0.8.0.
+	Previous Number = 3
+	// Current is v0.9.0.
+	Current Number = 4
 )
 
 func (n Number) String() string { return fmt.Sprintf("v0.%d.0", n+5) }
@@ -28,10 +27,10 @@ var ErrRetired = fmt.Errorf("which %s does not work with", Current)
 
 // Refusal names a release before Previous, and wraps ErrRetired.
 func (n Number) Refusal() error {
-	if n == Retired {
-		return fmt.Errorf("release %s (24081e0) or older, %w", n, ErrRetired)
+	if n == Unnumbered {
+		return fmt.Errorf("release %s or older, %w", n, ErrRetired)
 	}
-	return fmt.Errorf("release %s (9901795), %w", n, ErrRetired)
+	return fmt.Errorf("release %s, %w", n, ErrRetired)
 }
 
 // MemberError refuses a server or a command that runs a release before Previous.
@@ -41,7 +40,7 @@ type MemberError struct {
 }
 
 func (e MemberError) Error() string {
-	return fmt.Sprintf("%s runs Placewell %v; upgrade every member to %s (31b38d3b) first, or stop them all and start them on %s",
+	return fmt.Sprintf("%s runs Placewell %v; upgrade every member to %s (f7406275) first, or stop them all and start them on %s",
 		e.Name, e.Runs.Refusal(), Previous, Current)
 }
 

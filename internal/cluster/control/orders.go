@@ -32,7 +32,8 @@ type Orders struct {
 	Closed bool `cbor:",omitempty"`
 	// LostWrites lists the shards that lack writes. It makes the gateway withhold stored answers, which may report those.
 	LostWrites []kv.ShardID `cbor:",omitempty"`
-	// UpgradedShards is for kv.Client.ExpectUpgraded.
+	// UpgradedShards tells a node or build of release.Previous which shards no older server may serve.
+	// This release refuses such a server when it connects.
 	UpgradedShards []kv.ShardID `cbor:",omitempty"`
 	// Warning means that the leader has no orders yet. The node keeps those that it has, and takes only LostWrites.
 	Warning bool `cbor:",omitempty"`

@@ -84,7 +84,7 @@ type Program struct {
 
 // CheckLibrary returns an error if the program was built with a library that is refused.
 func (p *Program) CheckLibrary() error {
-	if p.Release != release.Retired {
+	if p.Release >= release.Previous {
 		return nil
 	}
 	return fmt.Errorf("it was built with the library of Placewell %w; build it again with %s", p.Release.Refusal(), release.Current)

@@ -26,7 +26,7 @@ type Machine struct {
 	ModuleMemory int64
 	// Boot identifies the present run of its kernel, or is empty.
 	Boot string `cbor:",omitempty"`
-	// Home identifies the node's directory. A node of release.Previous gives none.
+	// Home identifies the node's directory.
 	Home string `cbor:",omitempty"`
 	// Release is the release of Placewell that the node runs.
 	Release release.Number

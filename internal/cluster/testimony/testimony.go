@@ -25,7 +25,7 @@ type Answer struct {
 	Commits  kv.Testimonies `cbor:",omitempty"`
 }
 
-// Give answers the questions that come over conn, until that fails or ctx ends. A peer of release.Previous ends it at once.
+// Give answers the questions that come over conn, until that fails or ctx ends.
 func Give(ctx context.Context, conn *rpc.Conn, collect func(context.Context) (kv.Testimonies, error)) {
 	var answer Answer
 	for err := error(nil); err == nil; {
@@ -124,7 +124,7 @@ func (p *Panel) inherit(_ context.Context, known kv.Testimonies) (none struct{},
 	return none, nil
 }
 
-// Seat offers Op to a process, until the result is called. One that never asks for a question, as with release.Previous, is no witness.
+// Seat offers Op to a process, until the result is called. One that never asks for a question is no witness.
 // Nor is one that is excused when the question comes.
 func (p *Panel) Seat(mux *rpc.Mux, excused func() bool) (dismiss func()) {
 	w := new(Witness)

@@ -13,10 +13,6 @@ const (
 	OpPlanBackup = rpc.Op[kv.BackupPlan, struct{}](130)
 	// OpNoteTable says that records were put into a table from a backup, so that the managers read which schemas it has.
 	OpNoteTable = rpc.Op[CopiedTable, struct{}](131)
-	// OpAnnounceRestore is what a command of v0.7.0 sends in place of OpOrderRestore. It is refused.
-	OpAnnounceRestore = rpc.Op[struct{}, struct{}](132)
-	// OpPermitCopy is what a command of v0.7.0 sends in place of OpBeginCopy.
-	OpPermitCopy = rpc.Op[string, uint64](133)
 )
 
 // A CopiedTable has the records that the table From had in a backup. Seal is that backup's, and says which fields they may hold.

@@ -33,9 +33,7 @@ var (
 		uint16(admin.OpResetShards):     "reset shards",
 		uint16(admin.OpVouch):           "vouch for shards",
 		uint16(admin.OpBeginGeneration): "begin a generation",
-		uint16(admin.OpAnnounceRestore): "restore the store",
 		uint16(admin.OpOrderRestore):    "restore the store",
-		uint16(admin.OpPermitCopy):      "restore a table",
 		uint16(admin.OpBeginCopy):       "restore a table",
 		uint16(admin.OpNoteTable):       "restore a table",
 	}

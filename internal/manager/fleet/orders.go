@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/store/kv"
 )
@@ -36,7 +35,7 @@ func (n Node) Order(orders control.Orders) {
 // Warn changes only LostWrites in a node's orders, so it needs no picture of the fleet. Only Order ends a warning.
 func (n Node) Warn(lost []kv.ShardID) {
 	l := n.link
-	if l == nil || len(lost) == 0 || n.Machine.Release < release.Current { // An older node would take a warning for whole orders.
+	if l == nil || len(lost) == 0 {
 		return
 	}
 	l.fleet.mu.Lock()

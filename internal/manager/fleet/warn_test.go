@@ -9,7 +9,6 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/store/kv"
 )
@@ -28,11 +27,6 @@ func TestANodeIsWarnedOfLostWritesAndKeepsItsOrders(t *testing.T) {
 			}
 			return got
 		}
-		said.Machine.Release = release.Previous
-		if got := warn(1); got.Sequence != 0 {
-			f.Fatalf("a node of the previous release got %+v", got)
-		}
-		said.Machine.Release = release.Current
 		for _, lost := range [][]kv.ShardID{{1}, {1, 2}} {
 			if got := warn(lost...); !got.Warning || !slices.Equal(got.LostWrites, lost) {
 				f.Fatalf("a node with no orders from this leader got %+v", got)

@@ -34,7 +34,7 @@ func (d *Driver) departing(now clock.Time, someBusy bool) *State {
 	leaving := d.state.leaving()
 	for _, v := range leaving {
 		alone := len(leaving) == 1 && (!someBusy || d.state.Serving.Adopted == 0)
-		if d.upgrading || alone || v.Build.Origin == 0 || !someBusy && !v.Build.Bad {
+		if alone || v.Build.Origin == 0 || !someBusy && !v.Build.Bad {
 			continue
 		}
 		if len(d.Leases.DrainingAlone(now, v.Version, v.Build.Timeout)) == 0 && (v.Build.Bad || d.hasSettled(now, v.Version)) {

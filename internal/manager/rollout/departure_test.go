@@ -167,15 +167,6 @@ func TestABadBuildIsFencedBesideARequestThatItsRollbackHasAdopted(t *testing.T) 
 	}
 }
 
-func TestNoVersionDepartsWhileAManagerWouldForgetIt(t *testing.T) {
-	n := newIncident(t)
-	n.facts.Upgrading = true
-	n.deployAndRollBack(false)
-	if n.pass(2 * settleTime); n.state.Departed != nil {
-		t.Errorf("%v have departed", n.state.Departed)
-	}
-}
-
 func TestASilentShardKeepsNoDepartedVersionLeased(t *testing.T) {
 	n := newIncident(t)
 	n.Committed(n.now, n.state.edit(0, func(s *State, _ *Rollout) { s.Departed = []Departure{{Version: 2}, {Version: 3}} }))

@@ -38,8 +38,6 @@ type Facts struct {
 	StoreFloor control.Version
 	// Fenced lists more versions whose writes they refuse.
 	Fenced []control.Version
-	// Upgrading is set while some manager may be of an earlier release, and would drop State.Departed if it led.
-	Upgrading bool
 }
 
 // Action is what a Driver wants done.
@@ -81,8 +79,6 @@ type Driver struct {
 	settlingSince clock.Time
 	// These two are settlingSince and closingSince for each version that leaves by itself.
 	idleSince, departedSince map[control.Version]clock.Time
-	// upgrading is that of the latest Facts.
-	upgrading bool
 	// closingSince is when this leader first saw that blue was to close its modules. Closed is set once it waits no longer for that.
 	closingSince clock.Time
 	closed       bool
@@ -167,7 +163,6 @@ func (d *Driver) Refused() { d.lift() }
 
 // Step decides what to do next. The wall time is only recorded.
 func (d *Driver) Step(now clock.Time, wall time.Time, facts Facts) Action {
-	d.upgrading = facts.Upgrading
 	return d.fenceDeparted(now, facts, d.step(now, wall, facts))
 }
 

@@ -284,17 +284,6 @@ func anyHeard(topology *kv.Topology) bool {
 	return slices.ContainsFunc(topology.Shards, kv.Inspection.Answered)
 }
 
-// PermitCopy serves admin.OpPermitCopy.
-func (k *Keeper) PermitCopy(_ context.Context, table string) (version uint64, _ error) {
-	k.leader.Deciding.Lock()
-	defer k.leader.Deciding.Unlock()
-	next, err := k.leader.Rollouts().Copying(table)
-	if err != nil {
-		return 0, err
-	}
-	return next.Serving.Version, k.leader.Advance(next)
-}
-
 // NoteCopiedTable serves admin.OpNoteTable.
 func (k *Keeper) NoteCopiedTable(ctx context.Context, table admin.CopiedTable) (none struct{}, _ error) {
 	k.leader.Deciding.Lock()

@@ -10,11 +10,8 @@ import (
 // backupHistoryKey outlasts every plan, since a later one may return to an earlier target. backupState.planning guards its changes.
 const backupHistoryKey = records.Key[kv.BackupHistory]("backup-history")
 
-// followChains logs the chains that the shards write under a plan, and returns the history. That is nil while the log cannot hold one.
+// followChains logs the chains that the shards write under a plan, and returns the history.
 func (k *Keeper) followChains(topology *kv.Topology, plan kv.BackupPlan) (*kv.BackupHistory, error) {
-	if !k.leader.Upgraded() {
-		return nil, nil
-	}
 	k.backup.planning.Lock()
 	defer k.backup.planning.Unlock()
 	old, err := backupHistoryKey.Get(k.leader.Log())

@@ -23,7 +23,7 @@ type shardProgress struct {
 	Seen kv.Mark
 	// Lost means that it has lost writes, and has not served since.
 	Lost bool `cbor:",omitempty"`
-	// Upgraded means that its rows have had kv.RowFormat.
+	// Upgraded means that its rows have had kv.PreviousRowFormat.
 	Upgraded bool `cbor:",omitempty"`
 }
 
@@ -66,7 +66,7 @@ func (p *progress) noteLosses(topology *kv.Topology) {
 	for _, i := range topology.Map.Present() {
 		known, in := p.shards[topology.Map.ID(i)], topology.Shards[i]
 		known.Lost = known.Lost || in.Stopped || slices.Contains(damaged, i)
-		known.Upgraded = known.Upgraded || in.Settings.Format >= kv.RowFormat
+		known.Upgraded = known.Upgraded || in.Settings.Format >= kv.PreviousRowFormat
 		present[topology.Map.ID(i)] = known
 	}
 	p.shards = present
@@ -121,7 +121,7 @@ func (k *Keeper) LostWrites() []kv.ShardID {
 	return k.progress.list(func(shard shardProgress) bool { return shard.Lost })
 }
 
-// UpgradedShards lists, in order, the shards that no server of release.Previous may serve again.
+// UpgradedShards lists, in order, the shards that no server of a retired release may serve again.
 func (k *Keeper) UpgradedShards() []kv.ShardID {
 	return k.progress.list(func(shard shardProgress) bool { return shard.Upgraded })
 }
@@ -155,7 +155,7 @@ func (k *Keeper) logProgress(context.Context) error {
 		}
 	}
 	logged, err := progressKey.Get(k.leader.Log())
-	if known := k.progress.all(); err == nil && !maps.Equal(logged, known) && k.leader.Upgraded() {
+	if known := k.progress.all(); err == nil && !maps.Equal(logged, known) {
 		err = k.leader.Commit(progressKey.Set(known))
 	}
 	if err == nil {

@@ -71,7 +71,7 @@ func (k *Keeper) recallReminders(shards *kv.Map) {
 }
 
 func (k *Keeper) reminderFor(shards *kv.Map, shard int) kv.Reminder {
-	reminder := kv.Reminder{Seen: k.progress.seen(shards.ID(shard)), Lasting: k.leader.Upgraded()}
+	reminder := kv.Reminder{Seen: k.progress.seen(shards.ID(shard)), Lasting: true}
 	logged, _ := progressKey.Get(k.leader.Log()) // logProgress reports an error.
 	reminder.Logged = logged[shards.ID(shard)].Seen
 	present := shards.Present()

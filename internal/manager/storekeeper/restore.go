@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/store/kv"
@@ -86,11 +85,6 @@ func (k *Keeper) OrderRestore(ctx context.Context, order kv.RestoreOrder) (none 
 		}
 	}
 	return none, nil
-}
-
-// AnnounceRestore serves admin.OpAnnounceRestore, with which an older command begins a restore that nothing could cancel.
-func (k *Keeper) AnnounceRestore(_ context.Context, none struct{}) (struct{}, error) {
-	return none, fmt.Errorf("a restore from a continuous backup needs the placewell command of %s", release.Current)
 }
 
 // checkRestore refuses a generation that may neither finish nor cancel the restore that is under way. The caller holds k.Editing.

@@ -37,7 +37,7 @@ func (k *Keeper) Rearrange(ctx context.Context, change admin.Rearrangement) (*kv
 	if standing, err := awaited(topology, next == topology.Map); standing != nil || err != nil {
 		return standing, err
 	}
-	if err := cmp.Or(k.leader.CheckAllReadLists(), k.client.RequireRelease(ctx, next)); err != nil {
+	if err := k.client.RequireRelease(ctx, next); err != nil {
 		return nil, err
 	}
 	return next, k.replace(next, false)

@@ -66,9 +66,8 @@ type Leader struct {
 	// Upgraded reports whether the log may hold this release's parts. RequireUpgraded tries to make that so.
 	Upgraded        func() bool
 	RequireUpgraded func(what string) error
-	// CheckNewShard may refuse a shard's servers, and CheckAllReadLists a map that lists its slots.
-	CheckNewShard     func(ctx context.Context, servers []string) error
-	CheckAllReadLists func() error
+	// CheckNewShard may refuse a shard's servers.
+	CheckNewShard func(ctx context.Context, servers []string) error
 	// UnfitToLead returns the servers that should lead no shard.
 	UnfitToLead func() map[string]bool
 }

@@ -106,12 +106,6 @@ func (k *Keeper) watch(ctx context.Context) error {
 		if !in.Answered() || in.Held || in.Stopped || in.Doubtful {
 			continue
 		}
-		if k.predatesUpgrade(topology.Map.ID(i), in) {
-			if stopped, failure := k.client.StopIfOutdated(ctx, topology.Map.ID(i), in.Leader); stopped || failure != nil {
-				err = errors.Join(err, failure)
-				continue
-			}
-		}
 		want := kv.Settings{Index: i, Floor: floor}
 		// A moving map is first given out by install, which keeps to an order.
 		if !topology.Map.Moving && topology.Map.Newer(in.Settings.Map.Epoch) {
@@ -138,11 +132,6 @@ func (k *Keeper) watch(ctx context.Context) error {
 		}
 	}
 	return errors.Join(err, k.forgetAbandonedRestore(topology))
-}
-
-// predatesUpgrade reports whether an embedded shard has gone back to rows that keep no history.
-func (k *Keeper) predatesUpgrade(shard kv.ShardID, in kv.Inspection) bool {
-	return in.Members != nil && in.Settings.Format < kv.RowFormat && k.progress.seen(shard).Clock != 0
 }
 
 // allUpgraded reports whether each of a shard's servers answers, and runs this release.

@@ -41,7 +41,6 @@ type Client struct {
 	// listings holds a value for each page that is being read.
 	listings chan struct{}
 	inbox    *Inbox
-	upgraded sync.Map // has each ShardID that was given to ExpectUpgraded
 
 	mu          sync.Mutex // held to replace routes
 	routes      atomic.Pointer[routes]

@@ -60,7 +60,7 @@ type Description struct {
 	Receipts bool
 	// Time, in the reply to OpAwait, is a date for Ticket.Issued.
 	Time uint64
-	// Stopwatch, in the reply to OpAwait, is a reading of the server's own clock. One of release.Previous gives none.
+	// Stopwatch, in the reply to OpAwait, is a reading of the server's own clock.
 	Stopwatch uint64 `cbor:",omitempty"`
 	// Instant, in the reply to OpAwait, is the shard's.
 	Instant Instant `cbor:",omitempty"`
@@ -78,7 +78,10 @@ type Spaces struct {
 }
 
 // RowFormat is the latest format of a shard's rows. Servers of earlier releases refuse it.
-const RowFormat = 4
+const RowFormat = 5
+
+// PreviousRowFormat is the latest that release.Previous reads.
+const PreviousRowFormat = 4
 
 // DatedFormat is the first in which writes have instants.
 const DatedFormat = 3
@@ -137,7 +140,7 @@ type Request struct {
 	// A request that meets a lock is Blocked at once, unless it Waits for a while first. One
 	// with no Instant waits and is then refused, since a client of v0.6.0 knows no such status.
 	Waits bool
-	// Witnesses asks for a Mark in the answer. A server of release.Previous refuses it.
+	// Witnesses asks for a Mark in the answer.
 	Witnesses bool
 }
 

@@ -7,7 +7,7 @@ import (
 )
 
 // ClearQueues resolves the locks that ended transactions have left in the queues of a space. ReadQueue
-// then shows every commit that came before. A server of release.Previous lists no such lock.
+// then shows every commit that came before.
 //
 // A StepLocks on the empty name lists those of the whole shard, after the step's key if it has one. The answer has a Revision if more may follow.
 func ClearQueues(ctx context.Context, s Store, space string) error {

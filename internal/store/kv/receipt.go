@@ -15,7 +15,7 @@ type Receipt struct {
 	// Instant is as in an Answer.
 	Instant Instant
 	// Mark, if set, is that of the write's commit. It also stands for the receipts that follow
-	// in the same message and have none. Clients of release.Previous must not be sent one.
+	// in the same message and have none.
 	Mark Mark
 }
 

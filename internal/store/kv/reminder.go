@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -61,16 +60,6 @@ func (c *Client) Recall(ctx context.Context, address string) (Reminder, error) {
 // RecallFor is Recall by a server that may have a doubt.
 func (c *Client) RecallFor(ctx context.Context, address string, doubt Doubt) (Reminder, error) {
 	return callServerWith(ctx, c, address, OpRecall, Standing{Doubt: doubt})
-}
-
-// StopIfOutdated stops a shard whose leader runs release.Previous, and so heeds no reminder. It needs no link, which may refuse such a leader.
-func (c *Client) StopIfOutdated(ctx context.Context, shard ShardID, leader string) (stopped bool, _ error) {
-	conn, err := c.pool.GetFor(ctx, leader, uint64(shard))
-	if err != nil || conn.Release() >= release.Current {
-		return false, err
-	}
-	_, err = OpStop.Call(ctx, conn, struct{}{})
-	return err == nil, err
 }
 
 // After reports whether m is the later of two marks in one history.

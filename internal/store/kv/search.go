@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -130,7 +129,7 @@ func (s *search) await(rank int, address string, via uint16) {
 			p.description, err = callOn(s.ctx, p, OpTestify, told)
 		}
 		if err == nil {
-			err = cmp.Or(s.verify(p), s.checkHeard(told, p.description))
+			err = s.verify(p)
 		}
 		if err == nil {
 			if p.description.Descends {

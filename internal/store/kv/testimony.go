@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -54,21 +53,6 @@ func (t *Testimony) Add(commit Mark) bool {
 // Without returns a copy of t that lacks some commits.
 func (t *Testimony) Without(commits ...Mark) Testimony {
 	return Testimony{slices.DeleteFunc(slices.Clone(t.Commits), func(m Mark) bool { return slices.Contains(commits, m) })}
-}
-
-// ExpectUpgraded names shards whose rows have had RowFormat. It must come before the SetMap that first lists them.
-func (c *Client) ExpectUpgraded(shards []ShardID) {
-	for _, shard := range shards {
-		c.upgraded.Store(shard, nil)
-	}
-}
-
-// checkHeard refuses a server of release.Previous, which ignores a Testimony. It cannot read the rows of an upgraded shard, so its own are older.
-func (l *link) checkHeard(told Testimony, by Description) error {
-	if _, upgraded := l.client.upgraded.Load(l.id); (upgraded || len(told.Commits) > 0) && by.Stopwatch == 0 {
-		return errors.New("it has gone back to before its upgrade")
-	}
-	return nil
 }
 
 func (t *Testimony) latest() (latest Mark) {

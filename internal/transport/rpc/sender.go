@@ -7,8 +7,6 @@ import (
 	"runtime"
 	"sync"
 	"time"
-
-	"github.com/placewell/placewell/internal/base/release"
 )
 
 // How many bytes may already be queued when a frame is added.
@@ -64,7 +62,7 @@ type sender struct {
 func newSender(s *socket) *sender {
 	out := &sender{socket: s}
 	out.roundTrip = s.roundTrip
-	if s.lane != nil && s.release > release.Merging {
+	if s.lane != nil {
 		out.shares = s.lane.peer
 	}
 	out.flushed.L = &out.mu

@@ -32,7 +32,7 @@ func (s *Server) welcome(ctx context.Context, sock *socket) (Peer, *frameReader,
 	var bound binding
 	if h.kind != kindHello || decoding.Unmarshal(payload, &asked) != nil {
 		err = errors.New("the first frame is not a greeting")
-	} else if asked.Release < sock.oldest(peer.Role) {
+	} else if asked.Release < release.Previous {
 		err = release.MemberError{Name: cmp.Or(peer.Name, "the caller"), Runs: asked.Release}
 	} else {
 		bound, err = s.admit(ctx, peer, asked)
@@ -126,12 +126,4 @@ func GroupOf(ctx context.Context) uint64 {
 		return k.session.group
 	}
 	return 0
-}
-
-// oldest returns the earliest release that a peer with the given role may run.
-func (s *socket) oldest(peer pki.Role) release.Number {
-	if s.local() || peer == pki.Process {
-		return release.Merging
-	}
-	return release.Previous
 }

@@ -40,17 +40,22 @@ func TestAConnectionMustProveEverything(t *testing.T) {
 }
 
 func TestEachEndRefusesARetiredReleaseByName(t *testing.T) {
-	server := newScript(strings.NewReader(string(frames(header{kind: kindReply}))))
-	if _, err := new(Dialer).Connect(t.Context(), server, testTarget); !errors.Is(err, release.ErrRetired) {
-		t.Errorf("the client said %v", err)
-	}
+	for retired := range release.Previous {
+		server := newScript(strings.NewReader(string(frames(header{kind: kindReply, number: int64(retired)}))))
+		_, err := new(Dialer).Connect(t.Context(), server, testTarget)
+		if !errors.Is(err, release.ErrRetired) || !strings.Contains(err.Error(), retired.String()) {
+			t.Errorf("to a server of %s, the client said %v", retired, err)
+		}
 
-	near, far := net.Pipe()
-	defer near.Close()
-	go newServer(t, echo).ServeConn(far)
-	must.Get(near.Write(appendFrame(nil, header{kind: kindHello}, must.Get(encoding.Marshal(hello{Protocol: protocol, Service: "test"})))))
-	if said, _ := io.ReadAll(near); !strings.Contains(string(said), "v0.5.0") {
-		t.Errorf("the server said %q", said)
+		near, far := net.Pipe()
+		defer near.Close()
+		go newServer(t, echo).ServeConn(far)
+		greeting := must.Get(encoding.Marshal(hello{Protocol: protocol, Service: "test", Release: retired}))
+		must.Get(near.Write(appendFrame(nil, header{kind: kindHello}, greeting)))
+		must.Pass(t, near.SetReadDeadline(time.Now().Add(time.Minute)))
+		if said, _ := io.ReadAll(near); !strings.Contains(string(said), retired.String()) {
+			t.Errorf("to a client of %s, the server said %q", retired, said)
+		}
 	}
 }
 
