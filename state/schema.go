@@ -55,6 +55,24 @@ func From[Old, New any](up func(Old) New, down func(New) Old, options ...Option)
 	return func(o *table.Options) { o.From = append(o.From, conversion) }
 }
 
+// Merge reads a table whose type changed under Placewell v0.6.0 or older, and whose records may still have a form of each
+// type. Give it the function up that From had then, and keep both types and their numbers. Previous is the value that
+// the record last had in the new form, or nil. Its own options describe Old. For several changes, list the newest first.
+//
+//	var Prices = state.NewTable[Price]("prices", state.Merge(priceUp))
+//
+// Once the table has been swept, each record has one form, and the Merge can be deleted.
+func Merge[Old, New any](up func(old Old, previous *New) New, options ...Option) Option {
+	merge := table.Merge{Old: reflect.TypeFor[Old](), New: reflect.TypeFor[New](), Options: gather(options)}
+	if up != nil {
+		merge.Up = func(old, previous any) any {
+			last, _ := previous.(*New) // It is nil if the record has no such form.
+			return new(up(*old.(*Old), last))
+		}
+	}
+	return func(o *table.Options) { o.Merges = append(o.Merges, merge) }
+}
+
 func untyped[A, B any](convert func(A) B) func(from any) any {
 	if convert == nil {
 		return nil

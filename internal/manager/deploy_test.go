@@ -131,6 +131,10 @@ func TestADrainOutlastsItsLeases(t *testing.T) {
 	})
 }
 
+func numberedForm(number uint64) schema.Form {
+	return schema.Form{ID: schema.ID(number), Label: "Stock", Number: number, Fields: []schema.Field{{Type: "int"}}}
+}
+
 func TestSchemaIsCheckedBeforeAnythingStarts(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		c := startCluster(t, 1, 2, lease.DefaultLength) // With a short one, a busy host's pause leaves a machine out of the dry run.
@@ -139,7 +143,7 @@ func TestSchemaIsCheckedBeforeAnythingStarts(t *testing.T) {
 			d.Release.Program.Tables = []schema.Table{{Name: "stock", Forms: forms, Writable: 1}}
 			return d
 		}
-		a, b := schema.Form{ID: 1, Label: "A"}, schema.Form{ID: 2, Label: "B"}
+		a, b := numberedForm(1), numberedForm(2)
 		c.deploy("b1", with(a))
 		for _, refused := range []admin.Deploy{with(b), with(b, a)} {
 			_, err := c.Deploy(t.Context(), c.binary("b2"), refused, nil)

@@ -12,7 +12,7 @@ func TestABadBuildThatIsDeployedAgainIsNotCalledGood(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		c := startCluster(t, 1, 2, shortLease)
 		// A breaking change keeps it from being rolled back.
-		a, b := schema.Form{ID: 1, Label: "A"}, schema.Form{ID: 2, Label: "B"}
+		a, b := numberedForm(1), numberedForm(2)
 		old, breaking := judged(""), judged(answers500)
 		old.Release.Program.Tables = []schema.Table{{Name: "stock", Forms: []schema.Form{a}, Writable: 1}}
 		breaking.Release.Program.Tables, breaking.AllowBreaking = []schema.Table{{Name: "stock", Forms: []schema.Form{b, a}, Writable: 1}}, true

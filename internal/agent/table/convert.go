@@ -33,24 +33,18 @@ func (d *Declaration) open(record []byte, use schema.Use, whole bool) (stored, e
 	if err != nil {
 		return stored{}, err
 	}
-	for _, f := range forms {
-		place := d.placeOf(f, use)
-		if place < 0 || f.stale {
-			continue
-		}
-		if slices.ContainsFunc(forms, func(other form) bool { i := d.placeOf(other, use); return other.stale && i >= 0 && i < place }) {
-			return stored{}, errTwoForms
-		}
-		erased := f.erasedBy(use, d.forms[place].Number)
-		data, err := withoutErased(f.data, erased, use.Nestings[d.forms[place].Number])
-		if err != nil {
-			return stored{}, err
-		}
-		value, err := d.forms[place].decodeWith(decoder{data: data, erased: erased, replacing: whole && place == 0})
-		value.stripped = value.stripped || len(data) < len(f.data)
-		return stored{f, place, value}, err
+	f, place, err := d.source(forms, use)
+	if err != nil {
+		return stored{}, err
 	}
-	return stored{}, ErrUnknownSchema
+	erased := f.erasedBy(use, d.forms[place].Number)
+	data, err := withoutErased(f.data, erased, use.Nestings[d.forms[place].Number])
+	if err != nil {
+		return stored{}, err
+	}
+	value, err := d.forms[place].decodeWith(decoder{data: data, erased: erased, replacing: whole && place == 0})
+	value.stripped = value.stripped || len(data) < len(f.data)
+	return stored{f, place, value}, err
 }
 
 // placeOf returns the place of f's schema in d.forms, or -1.
@@ -109,14 +103,8 @@ func (d *Declaration) edit(old []byte, use schema.Use, whole bool, change func(v
 func (d *Declaration) write(data []byte, from int, s stored, use schema.Use, whole bool) ([]byte, error) {
 	next := form{erased: use.Erased()}
 	to := use.Form
-	switch {
-	case d.isAhead(s, use):
+	if d.isAhead(s, use) {
 		to = s.place
-		if next.erased == 0 { // A hashed record has no place to name an erasure.
-			next.hash = s.hash
-		}
-	case use.Hashed:
-		next.hash = d.forms[to].ID
 	}
 	if lost := s.uncarried(to == s.place); lost != "" {
 		return nil, fmt.Errorf("nothing was written, because the record holds the field %s, which %s would lose; "+

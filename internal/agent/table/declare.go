@@ -28,6 +28,8 @@ type Options struct {
 	Number uint64
 	// From converts from ever older forms.
 	From []Conversion
+	// Merges leads from ever older hashed schemas to the oldest form.
+	Merges []Merge
 	// KeepFor, if set, is how long a record is kept after its last write.
 	KeepFor *time.Duration
 	// Private keeps the table out of Declared.
@@ -50,6 +52,7 @@ type Declaration struct {
 	// forms matches schema.Forms, and conversions[i] joins forms i and i+1.
 	forms       []*format
 	conversions []Conversion
+	merges      []mergeStep
 	indexes     []*Index
 	err         error
 	inUse       atomic.Bool
@@ -77,7 +80,7 @@ func Declare(name string, t reflect.Type, options Options) *Declaration {
 
 // declare is Declare for a table whose space has a prefix.
 func declare(prefix, name string, t reflect.Type, options Options) *Declaration {
-	d := &Declaration{schema: schema.Table{Name: prefix + name, Writable: 1, ErasesCarried: true}}
+	d := &Declaration{schema: schema.Table{Name: prefix + name, Writable: 1}}
 	if !validName.MatchString(name) {
 		d.err = errBadName
 	} else {
@@ -103,14 +106,14 @@ func (d *Declaration) setExpiry(keepFor *time.Duration) error {
 }
 
 func (d *Declaration) addForms(t reflect.Type, options Options) error {
-	for pending := options.From; ; {
+	for pending, merges := options.From, options.Merges; ; {
 		f, err := newFormat(t, options.Number)
 		if err != nil {
 			return err
 		}
 		d.forms, d.schema.Forms = append(d.forms, f), append(d.schema.Forms, f.Form)
 		if len(pending) == 0 {
-			return nil
+			return d.addMerges(merges)
 		}
 		c := pending[0]
 		switch {
@@ -118,7 +121,7 @@ func (d *Declaration) addForms(t reflect.Type, options Options) error {
 			return fmt.Errorf("a conversion leads to %s where one to %s is needed; list conversions newest first", c.New, t)
 		case c.Options.Number >= options.Number:
 			return fmt.Errorf("%s is converted from %s, so it needs a higher number; add state.Number(%d) to its options, "+
-				"or delete the state.From if it only adds or removes fields, or if v0.6.0 has swept the table", t, c.Old, c.Options.Number+1)
+				"or delete the state.From if it only adds or removes fields, or use state.Merge if v0.6.0 or older made the change", t, c.Old, c.Options.Number+1)
 		case c.Options.KeepFor != nil:
 			return errors.New("state.KeepFor is an option of the table, and not of state.From")
 		case c.Up == nil:
@@ -128,7 +131,7 @@ func (d *Declaration) addForms(t reflect.Type, options Options) error {
 		case c.Down != nil && d.schema.Writable == len(d.forms):
 			d.schema.Writable++
 		}
-		d.conversions = append(d.conversions, c)
+		d.conversions, merges = append(d.conversions, c), slices.Concat(c.Options.Merges, merges)
 		t, options, pending = c.Old, c.Options, slices.Concat(c.Options.From, pending[1:])
 	}
 }

@@ -16,6 +16,7 @@ func WithoutErased(record []byte, use schema.Use) ([]byte, error) {
 		if f.data, err = withoutErased(f.data, f.erasedBy(use, number), use.Nestings[number]); err != nil {
 			return nil, err
 		}
+		f.number = number
 		return f.record() // Any other forms may hold the same values.
 	}
 	return record, err

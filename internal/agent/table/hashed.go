@@ -2,7 +2,6 @@ package table
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -21,19 +20,15 @@ import (
 //	form     8 bytes of schema.ID (big-endian), uvarint length, CBOR
 //	packed   packedFormat, uvarint length, a hashed record in zstd, zeros
 //
-// The current forms, which the last write produced, come first. The stale ones follow, with notes
-// for that release's merge, which are laid out as forms: one has the ID 0, and the others that of a form plus 1.
-// This release writes a hashed record, of one form, only while a build of v0.6.0 may have to read it.
+// The current forms, which the last write produced, come first. The stale ones follow, with notes that are laid
+// out as forms. One has the ID 0, and names the writer. The others have the ID of the form that they concern, plus 1.
+// Such records are only read. merge.go turns several forms into one.
 const (
 	hashedFormat = 1
 	packedFormat = 2
 	// maxForms bounds the forms of a table and of a record.
 	maxForms = 16
 )
-
-// errTwoForms is for a record that an old version wrote after a new one. Deploys are checked
-// for such records, but a restore can put them under a build that serves.
-var errTwoForms = errors.New("the record has two forms, which only a build of v0.6.0 can merge; let one sweep the table")
 
 var unpacker = sync.OnceValue(func() *zstd.Decoder {
 	return must.Get(zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxForms*kv.MaxValue)))
@@ -71,10 +66,11 @@ func parseHashed(record []byte) ([]form, error) {
 	isNote := func(f form) bool {
 		return f.stale && (f.hash == 0 || slices.ContainsFunc(all, func(of form) bool { return of.hash+1 == f.hash }))
 	}
-	return slices.DeleteFunc(slices.Clone(all), isNote), nil
-}
-
-func appendHashed(buf []byte, f form) []byte {
-	buf = binary.BigEndian.AppendUint64(append(buf, hashedFormat, 1), uint64(f.hash))
-	return field.AppendBytes(buf, f.data)
+	forms := slices.DeleteFunc(slices.Clone(all), isNote)
+	for _, note := range all[current:] {
+		if i := slices.IndexFunc(forms, func(f form) bool { return f.hash+1 == note.hash }); i >= 0 {
+			forms[i].notes = append(forms[i].notes, note.data)
+		}
+	}
+	return forms, nil
 }

@@ -203,23 +203,6 @@ func TestARecordThatLeavesItsGroupDuringAReadIsNeitherListedNorLost(t *testing.T
 	}
 }
 
-func TestNoBuildOfTheLastReleaseWritesBesideAnIndex(t *testing.T) {
-	t.Parallel()
-	indexed := must.Have(table.Describe([]table.Any{indexedCrates}))(t)
-	released := []schema.Table{{Name: "crates", Writable: 1, Forms: []schema.Form{{ID: indexed[0].Forms[0].ID}}}}
-	var catalog schema.Catalog
-	must.Pass(t, catalog.Admit(1, released, schema.Consent{}))
-	catalog.Cut(1)
-	if err := catalog.Check(indexed, schema.Consent{}); !errors.Is(err, schema.ErrBreaking) {
-		t.Errorf("a deploy that adds an index gives %v", err)
-	}
-	must.Pass(t, catalog.Admit(2, indexed, schema.Consent{Breaking: true}))
-	catalog.Cut(2)
-	if err := catalog.Check(released, schema.Consent{Breaking: true, Rollback: true}); !errors.Is(err, schema.ErrUnreadable) {
-		t.Errorf("a rollback gives %v", err)
-	}
-}
-
 func TestAFillGoesOnWhereAnEarlierVersionStopped(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

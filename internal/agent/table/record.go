@@ -33,6 +33,8 @@ type form struct {
 	// stale marks a form that the last write did not produce.
 	stale bool
 	data  []byte
+	// notes has what v0.6.0 stored about a hashed form.
+	notes [][]byte
 }
 
 // parseRecord returns the forms of a record, the last writer's first. Only an earlier release stored more than one.
@@ -56,18 +58,14 @@ func parseRecord(record []byte) ([]form, error) {
 	return nil, fmt.Errorf("the record is in format %d, which this build of Placewell does not read", record[0])
 }
 
-// record returns the stored record that has only f.
+// record returns the stored record that has only f, under its number.
 func (f form) record() ([]byte, error) {
 	if err := checkNoStrays(f.data); err != nil {
 		return nil, err
 	}
 	record := make([]byte, 0, 1+2*binary.MaxVarintLen64+len(f.data))
-	if f.hash != 0 {
-		record = appendHashed(record, f)
-	} else {
-		record = field.AppendUints(append(record, recordFormat), f.number, f.erased)
-		record = append(record, f.data...)
-	}
+	record = field.AppendUints(append(record, recordFormat), f.number, f.erased)
+	record = append(record, f.data...)
 	if len(record) > kv.MaxValue {
 		return nil, fmt.Errorf("the record would have %d bytes, and the limit is %d", len(record), kv.MaxValue)
 	}

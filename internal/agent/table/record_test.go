@@ -1,6 +1,7 @@
 package table
 
 import (
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"net/netip"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/field"
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/store/kv"
@@ -24,6 +26,12 @@ func recordOf(d *Declaration, use schema.Use, value any) []byte {
 	return must.Get(d.write(must.Get(d.forms[0].encode(value)), 0, stored{}, use, true))
 }
 
+// hashedRecordOf returns the record that v0.6.0 made of value.
+func hashedRecordOf(d *Declaration, value any) []byte {
+	head := binary.BigEndian.AppendUint64([]byte{hashedFormat, 1}, uint64(d.forms[0].ID))
+	return field.AppendBytes(head, must.Get(d.forms[0].encode(value)))
+}
+
 func declareSample() *Declaration {
 	return Declare("sample", reflect.TypeFor[sample](), Options{Number: 2, Private: true})
 }
@@ -32,12 +40,18 @@ func declareSample() *Declaration {
 func TestTheStoredFormatIsFixed(t *testing.T) {
 	const data = "a3645768656e781e313937302d30312d30315430303a30303a30312e3030303030303030355a646e616d656161655061727473a1616281f6"
 	value := &sample{"a", time.Unix(1, 5).UTC(), map[string][]*sample{"b": {nil}}}
-	for want, use := range map[string]schema.Use{
-		"03" + "02" + "09" + data:                 {Erasures: []schema.Erasure{{Stamp: 9}}}, // the schema's number, and the erasure
-		"0101" + "214cde87ab24c7ab" + "38" + data: {Hashed: true},                           // one current form: its hash and length
+	d := declareSample()
+	for want, record := range map[string][]byte{
+		// The schema's number and the erasure come before the value.
+		"03" + "02" + "09" + data: recordOf(d, schema.Use{Erasures: []schema.Erasure{{Stamp: 9}}}, value),
+		// The hash and the length of the one current form do.
+		"0101" + "214cde87ab24c7ab" + "38" + data: hashedRecordOf(d, value),
 	} {
-		if got := hex.EncodeToString(recordOf(declareSample(), use, value)); got != want {
+		if got := hex.EncodeToString(record); got != want {
 			t.Errorf("got %s, want %s", got, want)
+		}
+		if got, err := decode[sample](d, record, schema.Use{}); err != nil || !reflect.DeepEqual(&got, value) {
+			t.Errorf("%s reads as %v, %v", want, got, err)
 		}
 	}
 }
@@ -87,9 +101,9 @@ func TestTheCacheIsBoundedAndKeepsWhatIsInUse(t *testing.T) {
 
 func FuzzRecord(f *testing.F) {
 	d := declareSample()
-	for _, use := range []schema.Use{{}, {Hashed: true}} {
-		f.Add(recordOf(d, use, &sample{"a", time.Unix(1, 5).In(time.FixedZone("EST", -18000)), map[string][]*sample{"b": {{}}}}))
-	}
+	value := &sample{"a", time.Unix(1, 5).In(time.FixedZone("EST", -18000)), map[string][]*sample{"b": {{}}}}
+	f.Add(recordOf(d, schema.Use{}, value))
+	f.Add(hashedRecordOf(d, value))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = Inspect(data, nil)
 		next, err := d.edit(data, schema.Use{}, false, func(any) error { return nil })

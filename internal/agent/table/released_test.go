@@ -1,15 +1,16 @@
 package table_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/fxamacker/cbor/v2"
 
 	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/base/must"
@@ -28,15 +29,32 @@ type release struct {
 	Records, Swept map[string][]byte
 }
 
+type dollars struct {
+	Dollars int
+	Note    string
+	At      time.Time
+}
+
 type price struct {
 	Cents          int
 	Currency, Note string
 	At             time.Time
 }
 
+// priceUp is the conversion that the earlier releases ran.
+func priceUp(d dollars, previous *price) price {
+	if previous == nil {
+		return price{100 * d.Dollars, "USD", d.Note, d.At}
+	}
+	return price{100*d.Dollars + previous.Cents%100, previous.Currency, d.Note, d.At}
+}
+
 var (
-	prices = statetest.NewTable[price]("prices")
-	priced = time.Date(2030, 1, 2, 3, 4, 5, 6, time.UTC)
+	prices       = statetest.NewTable[price]("prices")
+	mergedPrices = statetest.NewTable[price]("prices", state.Merge(priceUp))
+	priced       = time.Date(2030, 1, 2, 3, 4, 5, 6, time.UTC)
+	// wholePrices is what each release's own build read.
+	wholePrices = map[string]price{"old": {100, "USD", "a", priced}, "new": {250, "EUR", "b", priced}, "both": {450, "JPY", "c", priced}}
 )
 
 func eachRelease(t *testing.T, test func(*testing.T, release)) {
@@ -72,81 +90,118 @@ func rollOut(t *testing.T, c *schema.Catalog, store kv.Store, version uint64, de
 	return session, context.WithValue(t.Context(), table.SessionKey{}, session)
 }
 
-func TestRecordsInTwoFormsOpenWholeOnceTheirOwnBuildHasSweptThem(t *testing.T) {
+// sessionOver returns the context of a process that has the given records and use.
+func sessionOver(t *testing.T, records map[string][]byte, use schema.Use, declared table.Any) context.Context {
+	session := table.NewSession(table.Config{Store: storeOf(records), Tables: []table.Any{declared}})
+	t.Cleanup(session.Close)
+	session.SetPolicy(&schema.Policy{Uses: map[string]schema.Use{"prices": use}})
+	return context.WithValue(t.Context(), table.SessionKey{}, session)
+}
+
+func checkPrices(ctx context.Context, t *testing.T, declared *state.Table[price]) {
+	t.Helper()
+	for key, want := range wholePrices {
+		if got, _, err := declared.Get(ctx, key); err != nil || got != want {
+			t.Errorf("%s: got %v, %v", key, got, err)
+		}
+	}
+}
+
+// opensWhole deploys a build that merges the records, has it sweep, and deploys one that does not.
+func opensWhole(t *testing.T, c *schema.Catalog, store kv.Store) {
+	for _, consent := range []schema.Consent{{}, {Breaking: true}} {
+		if err := c.Check(tablesOf(prices), consent); err == nil || !strings.Contains(err.Error(), "state.Merge") {
+			t.Fatalf("a build with no merge got %v", err)
+		}
+	}
+	session, ctx := rollOut(t, c, store, 3, mergedPrices)
+	checkPrices(ctx, t, mergedPrices)
+	if err := c.Check(tablesOf(prices), schema.Consent{Breaking: true}); !errors.Is(err, schema.ErrUnreadable) {
+		t.Fatalf("before the sweep, a build with no merge got %v", err)
+	}
+	if !slices.Equal(c.Sweeps(3), []string{"prices"}) {
+		t.Fatalf("the sweeps are %v", c.Sweeps(3))
+	}
+	must.Pass(t, session.Sweep(ctx, "prices"))
+	c.Swept(3, "prices")
+	if sets := must.Get(table.Survey(ctx, store, "prices")); len(sets) != 1 || sets[0][0].ID != schema.Numbered(0).ID {
+		t.Errorf("after the sweep, the records have %v", sets)
+	}
+	_, ctx = rollOut(t, c, store, 4, prices)
+	checkPrices(ctx, t, prices)
+}
+
+func TestRecordsInTwoFormsOpenWhole(t *testing.T) {
+	eachRelease(t, func(t *testing.T, r release) { opensWhole(t, &r.Catalog, storeOf(r.Records)) })
+}
+
+// The managers know nothing but what they read, as after a restore of the store alone.
+func TestRecordsInTwoFormsOpenWholeUnderManagersThatNeverSawTheChange(t *testing.T) {
+	eachRelease(t, func(t *testing.T, r release) {
+		surveyed := func(records map[string][]byte) (c *schema.Catalog) {
+			c = new(schema.Catalog)
+			c.Found(schema.Holdings{"prices": must.Get(table.Survey(t.Context(), storeOf(records), "prices"))}, new(schema.Catalog))
+			return c
+		}
+		for key, record := range r.Records {
+			if surveyed(map[string][]byte{key: record}).Check(tablesOf(prices), schema.Consent{}) == nil {
+				t.Errorf("with no merge, the record %q was accepted", key)
+			}
+		}
+		must.Pass(t, surveyed(r.Swept).Check(tablesOf(prices), schema.Consent{}))
+		opensWhole(t, surveyed(r.Records), storeOf(r.Records))
+	})
+}
+
+func TestSweptRecordsOfAnEarlierReleaseTakeANewFieldInTheSecondDeploy(t *testing.T) {
 	type wider struct {
 		price
 		Tax int
 	}
 	taxed := statetest.NewTable[wider]("prices")
 	eachRelease(t, func(t *testing.T, r release) {
-		c := &r.Catalog
-		if err := c.Check(tablesOf(prices), schema.Consent{Breaking: true}); err == nil || !strings.Contains(err.Error(), "has swept the table") {
-			t.Fatalf("inside the window, the deploy got %v", err)
-		}
-		c.CloseWindow(1)
-		c.Swept(2, "prices")
-		if err := c.Check(tablesOf(taxed), schema.Consent{}); err == nil || !strings.Contains(err.Error(), "its type unchanged") {
+		c, store := new(schema.Catalog), storeOf(r.Swept)
+		c.Found(schema.Holdings{"prices": must.Get(table.Survey(t.Context(), store, "prices"))}, new(schema.Catalog))
+		if err := c.Check(tablesOf(taxed), schema.Consent{}); err == nil || !strings.Contains(err.Error(), "type unchanged") {
 			t.Fatalf("a new field got %v", err)
 		}
-		store := storeOf(r.Swept)
-		_, ctx := rollOut(t, c, store, 3, prices)
-
-		// Until its window closes, the earlier build can read what this one writes.
-		_, err := prices.Update(ctx, "both", func(p *price, _ bool) error { p.Cents++; return nil })
-		must.Pass(t, err)
-		if got := must.Get(store.Get(ctx, kv.Key{Space: "prices", Name: "both"})).Value; string(got[:10]) != string(r.Swept["both"][:10]) {
-			t.Errorf("the record begins with %x, and began with %x", got[:10], r.Swept["both"][:10])
-		}
-		if err := c.Check(tablesOf(taxed), schema.Consent{}); !errors.Is(err, schema.ErrBreaking) {
-			t.Errorf("inside the earlier build's window, a new field got %v", err)
-		}
-
-		c.CloseWindow(2)
-		session, ctx := rollOut(t, c, store, 4, taxed)
-		for range 2 {
-			for key, want := range map[string]price{"old": {100, "USD", "a", priced}, "new": {250, "EUR", "b", priced}, "both": {451, "JPY", "c", priced}} {
-				if got, _, err := taxed.Get(ctx, key); err != nil || got != (wider{price: want}) {
-					t.Errorf("%s: got %v, %v", key, got, err)
-				}
+		rollOut(t, c, store, 1, prices)
+		_, ctx := rollOut(t, c, store, 2, taxed)
+		for key, want := range wholePrices {
+			if got, _, err := taxed.Get(ctx, key); err != nil || got != (wider{price: want}) {
+				t.Errorf("%s: got %v, %v", key, got, err)
 			}
-			must.Pass(t, session.Sweep(ctx, "prices"))
-		}
-		if sets := must.Get(table.Survey(ctx, store, "prices")); len(sets) != 1 || sets[0][0].ID != schema.Numbered(0).ID {
-			t.Errorf("after the sweep, the records have %v", sets)
 		}
 	})
 }
 
-// The managers know nothing but what they read, as after a restore of the store alone.
-func TestRecordsInTwoFormsAreRefusedByManagersThatNeverSawTheChange(t *testing.T) {
+func TestAWriteOverTwoFormsKeepsBoth(t *testing.T) {
 	eachRelease(t, func(t *testing.T, r release) {
-		check := func(records map[string][]byte) error {
-			var c schema.Catalog
-			c.Found(schema.Holdings{"prices": must.Get(table.Survey(t.Context(), storeOf(records), "prices"))}, new(schema.Catalog))
-			return c.Check(tablesOf(prices), schema.Consent{})
+		ctx := sessionOver(t, r.Records, schema.Use{}, mergedPrices)
+		must.Have(mergedPrices.Update(ctx, "both", func(p *price, _ bool) error { p.Cents++; return nil }))(t)
+		if got, _, err := mergedPrices.Get(ctx, "both"); err != nil || got != (price{451, "JPY", "c", priced}) {
+			t.Errorf("got %v, %v", got, err)
 		}
-		for key, record := range r.Records {
-			if check(map[string][]byte{key: record}) == nil {
-				t.Errorf("the record %q was accepted", key)
-			}
+	})
+}
+
+// A backup may hold records from before any number of later changes.
+func TestAMergeComesBeforeErasuresAndLaterConversions(t *testing.T) {
+	type label struct{ Text string }
+	up := func(p price) label { return label{fmt.Sprint(p.Cents, p.Currency, p.Note)} }
+	labels := statetest.NewTable[label]("prices", state.Number(1), state.From(up, nil, state.Merge(priceUp)))
+	eachRelease(t, func(t *testing.T, r release) {
+		ctx := sessionOver(t, r.Records, schema.Use{Erasures: []schema.Erasure{{Stamp: 1, Path: "Note"}}}, labels)
+		if got, _, err := labels.Get(ctx, "both"); err != nil || got.Text != "450JPY" {
+			t.Errorf("got %v, %v", got, err)
 		}
-		must.Pass(t, check(r.Swept))
 	})
 }
 
 func TestARecordThatNeedsAMergeIsNotReadWithoutOne(t *testing.T) {
-	type dollars struct {
-		Dollars int
-		Note    string
-		At      time.Time
-	}
-	up := func(d dollars) price { return price{100 * d.Dollars, "USD", d.Note, d.At} }
-	converting := statetest.NewTable[price]("prices", state.Number(1), state.From(up, nil))
+	converting := statetest.NewTable[price]("prices", state.Number(1), state.From(func(d dollars) price { return priceUp(d, nil) }, nil))
 	eachRelease(t, func(t *testing.T, r release) {
-		session := table.NewSession(table.Config{Store: storeOf(r.Records), Tables: []table.Any{converting}})
-		numbers := map[schema.ID]uint64{tablesOf(prices)[0].Forms[0].ID: 1}
-		session.SetPolicy(&schema.Policy{Uses: map[string]schema.Use{"prices": {Numbers: numbers}}})
-		ctx := context.WithValue(t.Context(), table.SessionKey{}, session)
+		ctx := sessionOver(t, r.Records, schema.Use{Numbers: map[schema.ID]uint64{tablesOf(prices)[0].Forms[0].ID: 1}}, converting)
 		if got, _, err := converting.Get(ctx, "both"); err == nil || !strings.Contains(err.Error(), "two forms") {
 			t.Errorf("got %v, %v", got, err)
 		}
@@ -154,6 +209,51 @@ func TestARecordThatNeedsAMergeIsNotReadWithoutOne(t *testing.T) {
 			t.Errorf("a record whose last write was the new version's gave %v, %v", got, err)
 		}
 	})
+}
+
+// mergesOfV06 returns two records that v0.6.0 wrote with a price of 350 JPY, and whose Note its oldest version then changed. The
+// conversion for "forgetful" ignored previous, and v0.6.0 still read that price. "three" also has a third form, with a tax of 7.
+func mergesOfV06(t *testing.T) (records map[string][]byte) {
+	must.Pass(t, json.Unmarshal(must.Get(os.ReadFile("testdata/v0.6.0-merges.json")), &records))
+	return records
+}
+
+func TestAMergeMustKeepWhatV06PutBack(t *testing.T) {
+	forgetful := statetest.NewTable[price]("prices", state.Merge(func(d dollars, _ *price) price { return priceUp(d, nil) }))
+	got, _, err := forgetful.Get(sessionOver(t, mergesOfV06(t), schema.Use{}, forgetful), "forgetful")
+	if err == nil || !strings.Contains(err.Error(), "would lose the field Cents") {
+		t.Errorf("a merge that ignores previous gave %v, %v", got, err)
+	}
+	got, _, err = mergedPrices.Get(sessionOver(t, mergesOfV06(t), schema.Use{}, mergedPrices), "forgetful")
+	if err != nil || got != (price{350, "JPY", "d", priced}) {
+		t.Errorf("the mended merge gave %v, %v", got, err)
+	}
+}
+
+func TestThreeFormsAreMergedInTurn(t *testing.T) {
+	type taxed struct {
+		Price price
+		Tax   int
+	}
+	addTax := func(p price, previous *taxed) taxed { return taxed{p, cmp.Or(previous, new(taxed)).Tax} }
+	declared := statetest.NewTable[taxed]("prices", state.Merge(addTax), state.Merge(priceUp))
+	got, _, err := declared.Get(sessionOver(t, mergesOfV06(t), schema.Use{}, declared), "three")
+	if err != nil || got != (taxed{price{350, "JPY", "d", priced}, 7}) {
+		t.Errorf("got %v, %v", got, err)
+	}
+}
+
+func TestMistakesInAMergeAreReported(t *testing.T) {
+	for want, option := range map[string]state.Option{
+		"newest first":          state.Merge(func(price, *dollars) dollars { return dollars{} }),
+		"is nil":                state.Merge[dollars, price](nil),
+		"the only options":      state.Merge(priceUp, state.KeepFor(time.Hour)),
+		"the table has already": state.Merge(func(p price, _ *price) price { return p }),
+	} {
+		if _, err := table.Describe([]table.Any{statetest.NewTable[price]("prices", option)}); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
 }
 
 func TestACompressedRecordOfTwoFormsOpens(t *testing.T) {
@@ -175,17 +275,11 @@ func packedRecord() []byte {
 	return append(must.Get(os.ReadFile("testdata/v0.6.0-packed")), make([]byte, 512<<10)...)
 }
 
-// A build of v0.6.0 gives the value to the library, after a header of 11 bytes.
-func TestAnEarlierBuildReadsATimeWhoseZoneHasAName(t *testing.T) {
+func TestAnOperatorSeesTheNameOfATimesZone(t *testing.T) {
 	store, at := memory.New(), priced.In(time.FixedZone("Mountain Standard Time", -7*3600))
 	session := table.NewSession(table.Config{Store: store, Tables: []table.Any{prices}})
-	session.SetPolicy(&schema.Policy{Uses: map[string]schema.Use{"prices": {Hashed: true}}})
 	must.Pass(t, prices.Put(context.WithValue(t.Context(), table.SessionKey{}, session), "k", price{At: at}))
 	record := must.Get(store.Get(t.Context(), kv.Key{Space: "prices", Name: "k"})).Value
-	var got struct{ At *time.Time }
-	if err := cbor.Unmarshal(record[11:], &got); err != nil || got.At.Format(time.RFC3339Nano) != at.Format(time.RFC3339Nano) {
-		t.Errorf("got %v, %v", got.At, err)
-	}
 	shown := must.Get(table.Inspect(record, nil))[0].Value.(map[string]any)["At"]
 	if shown != "2030-01-01T20:04:05.000000006-07:00[Mountain Standard Time]" {
 		t.Errorf("an operator sees %v", shown)

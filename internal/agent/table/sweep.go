@@ -136,7 +136,7 @@ func (d *Declaration) rewrite(old []byte, use schema.Use) ([]byte, error) {
 	if err != nil || old == nil {
 		return old, err
 	}
-	if !s.stripped && (d.isAhead(s, use) || s.place == use.Form && use.Hashed) {
+	if !s.stripped && d.isAhead(s, use) {
 		return old, nil
 	}
 	data, err := d.forms[s.place].encode(s.value)

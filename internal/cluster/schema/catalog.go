@@ -48,12 +48,9 @@ type Catalog struct {
 	// Last has, for each table, the declaration that served last.
 	Last map[string]Table `cbor:",omitempty"`
 
-	// The rest is about hashed schemas.
-
-	// Past lists, for each table, its latest declarations that had a conversion, in
-	// the order in which they served. It tells a rollback from a new change.
+	// Past lists, for each table, the latest hashed declarations that had a conversion. Nothing is added to it.
 	Past map[string][]Table
-	// Stored lists, for each table, the forms that a record may have, current or stale.
+	// Stored lists, for each table, the hashed forms that a record may have, current or stale.
 	Stored map[string][]Form `cbor:",omitempty"`
 }
 
@@ -94,13 +91,11 @@ func (c *Catalog) admit(version uint64, tables []Table, consent Consent) {
 	c.remove(func(r Release) bool { return r.Phase == Admitted })
 	r := Release{Version: version, Phase: Admitted, Tables: tables, Rollback: consent.Rollback}
 	for _, t := range tables {
-		if !t.Hashed() {
-			use := c.use(t, consent)
-			use.Since = c.since(version, t, use)
-			use.Indexes = c.epochs(version, t, consent)
-			use.Ends = c.ends(t, use.Indexes)
-			put(&r.Uses, t.Name, use)
-		}
+		use := c.use(t, consent)
+		use.Since = c.since(version, t, use)
+		use.Indexes = c.epochs(version, t, consent)
+		use.Ends = c.ends(t, use.Indexes)
+		put(&r.Uses, t.Name, use)
 		if keepFor := c.expiry(t, consent); keepFor > 0 {
 			put(&r.Expiries, t.Name, keepFor)
 		}
@@ -118,22 +113,16 @@ func (c *Catalog) Drop(version uint64) {
 // Cut records that an admitted version may write from now on.
 func (c *Catalog) Cut(version uint64) {
 	r := c.find(version)
-	if r == nil || r.Phase != Admitted {
+	if r == nil || r.Phase != Admitted || r.hashed() {
 		return
 	}
-	r.Phase = Writing
-	// The version before is noted too, in case the catalog is older than Past.
-	for _, writer := range c.Releases {
-		if writer.Phase == Writing {
-			c.notePast(writer.Tables...)
-		}
+	for _, t := range r.Tables {
+		c.noteMerges(t)
 	}
+	r.Phase = Writing
 	c.noteWrites()
 	for _, t := range r.Tables {
-		if !t.Hashed() {
-			c.noteFields(*r, t)
-			delete(c.Stored, t.Name) // The operator has given up any further forms.
-		}
+		c.noteFields(*r, t)
 	}
 	c.noteCopies(*r)
 	c.noteExpiries(*r)
@@ -181,37 +170,28 @@ func (c *Catalog) CloseWindow(version uint64) {
 
 // Policy returns the present policy of a version.
 func (c *Catalog) Policy(version uint64) Policy {
-	policy := Policy{Write: map[string]int{}, Keep: map[string][]ID{}, Stamp: map[string]bool{}, Pack: true}
-	if r := c.find(version); r != nil {
-		policy.Uses = r.Uses
-		if c.soleWriter(version) != nil {
-			policy.Uses = withoutEnds(r.Uses)
-		}
-		for _, t := range r.Tables {
-			if !t.Hashed() {
-				continue
-			}
-			policy.Write[t.Name] = len(c.written(t))
-			if kept := c.kept(t); kept != nil {
-				policy.Keep[t.Name], policy.Stamp[t.Name] = kept, c.stamps(version, t)
-			}
-		}
+	r := c.find(version)
+	switch {
+	case r == nil:
+		return Policy{}
+	case c.soleWriter(version) != nil:
+		return Policy{Uses: withoutEnds(r.Uses)}
 	}
-	return policy
+	return Policy{Uses: r.Uses}
 }
 
 // Sweeps names the tables whose old records version should rewrite now, and the sweeps of indexes: see Reindexes.
 func (c *Catalog) Sweeps(version uint64) []string {
 	r := c.soleWriter(version)
-	if r == nil {
+	if r == nil || r.hashed() {
 		return nil
 	}
 	var names []string
 	for _, t := range r.Tables {
-		if t.Hashed() && c.needsHashedSweep(t) || !t.Hashed() && c.needsSweep(t, r.Uses[t.Name]) {
+		if c.needsSweep(t, r.Uses[t.Name]) {
 			names = append(names, t.Name)
 		}
-		if !t.Hashed() && c.Histories[t.Name].Reindex {
+		if c.Histories[t.Name].Reindex {
 			names = append(names, reindexPrefix+t.Name)
 		}
 	}
@@ -231,11 +211,8 @@ func (c *Catalog) Swept(version uint64, table string) {
 		return
 	}
 	r := c.find(version)
-	if t, _ := r.table(table); t.Hashed() {
-		c.noteHashedSweep(t)
-	} else {
-		c.noteSweep(t, r.Uses[table])
-	}
+	t, _ := r.table(table)
+	c.noteSweep(t, r.Uses[table])
 }
 
 // noteWrites restores the invariant after a change to who writes what.
@@ -245,9 +222,7 @@ func (c *Catalog) noteWrites() {
 			continue
 		}
 		for _, t := range r.Tables {
-			if t.Hashed() {
-				c.hold(t.Name, c.written(t))
-			} else {
+			if !t.Hashed() {
 				c.hold(t.Name, []Form{r.Uses[t.Name].stored(t)})
 			}
 			put(&c.Last, t.Name, t)
@@ -305,6 +280,9 @@ func (c *Catalog) find(version uint64) *Release {
 func (c *Catalog) remove(matches func(Release) bool) {
 	c.Releases = slices.DeleteFunc(c.Releases, matches)
 }
+
+// hashed reports whether r is a build of v0.6.0 or older. It writes nothing more, whatever its phase.
+func (r Release) hashed() bool { return slices.ContainsFunc(r.Tables, Table.Hashed) }
 
 func (r Release) table(name string) (Table, bool) {
 	if i := slices.IndexFunc(r.Tables, func(t Table) bool { return t.Name == name }); i >= 0 {

@@ -1,7 +1,6 @@
 package schema_test
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,14 +10,15 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/schema"
 )
 
-// build declares the table "t" as a build of v0.6.0 does, with the given forms, of which it writes some.
-func build(writable int, ids ...schema.ID) []schema.Table {
+// build declares the table "t" with the schemas of the given numbers, of which it writes some.
+func build(writable int, numbers ...uint64) []schema.Table {
 	t := schema.Table{Name: "t", Writable: writable}
-	for _, id := range ids {
-		t.Forms = append(t.Forms, schema.Form{ID: id, Label: fmt.Sprint("V", id)})
+	for _, number := range numbers {
+		t.Forms = append(t.Forms, form(number, "A"))
 	}
 	return []schema.Table{t}
 }
@@ -32,13 +32,6 @@ func rollOut(t *testing.T, c *schema.Catalog, version uint64, tables []schema.Ta
 	c.Gone(version - 1)
 }
 
-func expect(t *testing.T, c *schema.Catalog, version uint64, forms int, sweep bool) {
-	t.Helper()
-	if got, sweeps := c.Policy(version).Write["t"], c.Sweeps(version); got != forms || (len(sweeps) > 0) != sweep {
-		t.Fatalf("version %d writes %d forms and sweeps %v, want %d and %v", version, got, sweeps, forms, sweep)
-	}
-}
-
 func check(t *testing.T, c *schema.Catalog, tables []schema.Table, want error) {
 	t.Helper()
 	if err := c.Check(tables, schema.Consent{}); !errors.Is(err, want) || err != nil && !strings.Contains(err.Error(), `table "t"`) {
@@ -46,37 +39,19 @@ func check(t *testing.T, c *schema.Catalog, tables []schema.Table, want error) {
 	}
 }
 
-func TestLifeOfAConvertibleChange(t *testing.T) {
+func TestAPendingRollbackHoldsItsWindowOpen(t *testing.T) {
 	var c schema.Catalog
 	rollOut(t, &c, 1, build(1, 1))
 	check(t, &c, build(1, 2), schema.ErrUnreadable)
 	check(t, &c, build(1, 2, 1), schema.ErrBreaking)
-
 	rollOut(t, &c, 2, build(2, 2, 1))
-	expect(t, &c, 2, 2, false)
+	must.Pass(t, c.Admit(3, build(1, 1), schema.Consent{Rollback: true}))
+	c.CloseWindow(1)
+	c.Cut(3)
 	check(t, &c, build(1, 1), nil)
-
-	c.CloseWindow(1)
-	expect(t, &c, 2, 1, true)
-	check(t, &c, build(1, 1), schema.ErrUnreadable)
-	check(t, &c, build(1, 2), schema.ErrUnreadable)
-
-	c.Swept(2, "t")
-	expect(t, &c, 2, 1, false)
-	check(t, &c, build(1, 2), nil)
-}
-
-func TestAPendingRollbackHoldsItsWindowOpen(t *testing.T) {
-	var c schema.Catalog
-	rollOut(t, &c, 1, build(1, 1))
-	rollOut(t, &c, 2, build(2, 2, 1))
-	if err := c.Admit(3, build(1, 1), schema.Consent{}); err != nil {
-		t.Fatal(err)
+	if sweeps := slices.Concat(c.Sweeps(2), c.Sweeps(3)); sweeps != nil {
+		t.Errorf("the records are swept: %v", sweeps)
 	}
-	c.CloseWindow(1)
-	expect(t, &c, 2, 2, false)
-	c.Drop(3)
-	expect(t, &c, 2, 1, true)
 }
 
 func TestAGreenThatWasNeverCutToLeavesNoTrace(t *testing.T) {
@@ -111,7 +86,7 @@ func TestManyRolloutsKeepTheCatalogSmall(t *testing.T) {
 	var same, changing schema.Catalog
 	for v := uint64(1); v <= 200; v++ {
 		rollOut(t, &same, v, build(1, 1))
-		rollOut(t, &changing, v, append(build(1, 1), schema.Table{Name: fmt.Sprint(v % 20), Writable: 1, Forms: make([]schema.Form, 1)}))
+		rollOut(t, &changing, v, append(build(1, 1), schema.Table{Name: fmt.Sprint(v % 20), Writable: 1, Forms: build(1, 1)[0].Forms}))
 	}
 	if len(same.Releases) != 1 || len(changing.Releases) > 9 {
 		t.Errorf("the catalogs hold %d and %d releases", len(same.Releases), len(changing.Releases))
@@ -119,28 +94,30 @@ func TestManyRolloutsKeepTheCatalogSmall(t *testing.T) {
 }
 
 // A model follows what a store could really hold, as a catalog is driven at
-// random. A writer may use any policy that it was ever given, or none.
+// random. A record is the number of its schema.
 type model struct {
 	catalog      schema.Catalog
 	tables       map[uint64]schema.Table
 	breaking     map[uint64]bool
 	blue, green  uint64 // the versions that write; blue may be 0
 	pending, top uint64
-	records      [][]schema.Form
-	policies     map[uint64][]*schema.Policy
+	records      []uint64
 }
 
-func has(forms []schema.Form, f schema.Form) bool {
-	return slices.ContainsFunc(forms, func(other schema.Form) bool { return other.ID == f.ID })
+// writes returns the number of the schema that a version writes.
+func (m *model) writes(version uint64) uint64 {
+	return m.tables[version].Forms[m.catalog.Policy(version).Uses["t"].Form].Number
 }
 
 func (m *model) step(r *rand.Rand) {
 	switch r.IntN(7) {
 	case 0, 1:
-		ids := []schema.ID{1, 2, 3, 4}
-		r.Shuffle(len(ids), reflect.Swapper(ids))
-		ids = ids[:1+r.IntN(3)]
-		tables, breaking := build(1+r.IntN(len(ids)), ids...), r.IntN(4) == 0
+		numbers := []uint64{1, 2, 3, 4}
+		r.Shuffle(len(numbers), reflect.Swapper(numbers))
+		numbers = numbers[:1+r.IntN(3)]
+		slices.Sort(numbers)
+		slices.Reverse(numbers)
+		tables, breaking := build(1+r.IntN(len(numbers)), numbers...), r.IntN(4) == 0
 		if m.top++; m.catalog.Admit(m.top, tables, schema.Consent{Breaking: breaking}) == nil {
 			m.pending, m.tables[m.top], m.breaking[m.top] = m.top, tables[0], breaking
 		}
@@ -160,15 +137,12 @@ func (m *model) step(r *rand.Rand) {
 	case 6:
 		if len(m.catalog.Sweeps(m.green)) > 0 {
 			m.catalog.Swept(m.green, "t")
-			own := m.tables[m.green].Forms[0]
-			m.records = slices.DeleteFunc(m.records, func(forms []schema.Form) bool { return !has(forms, own) })
+			m.records = slices.DeleteFunc(m.records, func(number uint64) bool { return number < m.writes(m.green) })
 		}
 	}
-	for _, v := range []uint64{m.blue, m.green, m.pending} {
-		m.policies[v] = append(m.policies[v], new(m.catalog.Policy(v)))
-		if t, ok := m.tables[v]; ok && v != m.pending {
-			written := cmp.Or(m.policies[v][r.IntN(len(m.policies[v]))].Write["t"], t.Writable)
-			m.records = append(m.records, t.Forms[:written])
+	for _, v := range []uint64{m.blue, m.green} {
+		if v != 0 {
+			m.records = append(m.records, m.writes(v))
 		}
 	}
 }
@@ -176,7 +150,7 @@ func (m *model) step(r *rand.Rand) {
 func TestEveryLiveVersionCanReadEveryRecord(t *testing.T) {
 	for seed := range uint64(1000) {
 		r := rand.New(rand.NewPCG(seed, 0))
-		m := model{tables: map[uint64]schema.Table{}, breaking: map[uint64]bool{}, policies: map[uint64][]*schema.Policy{}}
+		m := model{tables: map[uint64]schema.Table{}, breaking: map[uint64]bool{}}
 		for step := range 60 {
 			m.step(r)
 			readers := []uint64{m.green, m.pending}
@@ -184,9 +158,8 @@ func TestEveryLiveVersionCanReadEveryRecord(t *testing.T) {
 				readers = append(readers, m.blue)
 			}
 			for _, v := range readers {
-				known := func(f schema.Form) bool { return has(m.tables[v].Forms, f) }
 				for _, record := range m.records {
-					if v != 0 && !slices.ContainsFunc(record, known) {
+					if v != 0 && !slices.ContainsFunc(m.tables[v].Forms, func(f schema.Form) bool { return f.Number == record }) {
 						t.Fatalf("seed %d, step %d: version %d cannot read %v: %+v", seed, step, v, record, m.catalog)
 					}
 				}
@@ -200,35 +173,4 @@ func TestEveryLiveVersionCanReadEveryRecord(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestATypeFromAnotherPackageNeedsConsent(t *testing.T) {
-	from := func(opaque string) []schema.Table {
-		tables := build(1, 1)
-		tables[0].Forms[0].Opaque = opaque
-		return tables
-	}
-	var c schema.Catalog
-	rollOut(t, &c, 1, from("a/decimal.Decimal"))
-	rollOut(t, &c, 2, from("")) // an earlier library
-	check(t, &c, from("a/decimal.Decimal"), nil)
-	check(t, &c, from("b/decimal.Decimal"), schema.ErrBreaking)
-	if err := c.Admit(3, from("b/decimal.Decimal"), schema.Consent{Breaking: true}); err != nil {
-		t.Fatal(err)
-	}
-	c.Cut(3)
-	check(t, &c, from("b/decimal.Decimal"), nil)
-}
-
-func TestASurveyInTheWindowLeavesTheSweepToCome(t *testing.T) {
-	var c schema.Catalog
-	rollOut(t, &c, 1, build(1, 1))
-	rollOut(t, &c, 2, build(2, 2, 1))
-	c.Found(schema.Holdings{"t": {build(2, 2, 1)[0].Forms}}, new(c.Clone()))
-	c.CloseWindow(1)
-	expect(t, &c, 2, 1, true)
-	check(t, &c, build(1, 2), schema.ErrUnreadable)
-	c.Swept(2, "t")
-	expect(t, &c, 2, 1, false)
-	check(t, &c, build(1, 2), nil)
 }

@@ -16,8 +16,6 @@ var (
 	ErrBreaking = errors.New("breaking schema change")
 	// ErrRemoved marks a binary that would bring back the values of a removed field.
 	ErrRemoved = errors.New("a removed field would return")
-
-	errEarlierLibrary = errors.New("it has the library of v0.6.0, which cannot share a table that has other fields or an index")
 )
 
 // Consent is what the operator has said about a version's tables.
@@ -42,12 +40,9 @@ func (c Consent) revives(name FieldName) bool {
 // back to, now. The error names every table that is in the way.
 func (c *Catalog) Check(tables []Table, consent Consent) error {
 	err := eachTable(tables, func(t Table) error {
-		if t.Hashed() {
-			return cmp.Or(c.checkReads(t), c.checkHashed(t, consent.Breaking))
-		}
-		err := cmp.Or(c.checkOneForm(t, true), c.checkReads(t), c.checkOneForm(t, consent.Breaking), c.checkFields(t, consent))
+		err := cmp.Or(c.checkMerges(t), c.checkReads(t), c.checkFields(t, consent))
 		if err == nil && !consent.Breaking {
-			err = cmp.Or(c.checkPackages(t), c.checkOthers(t, consent), c.checkOneWay(t))
+			err = cmp.Or(c.checkDroppedForms(t), c.checkPackages(t), c.checkOthers(t, consent), c.checkOneWay(t))
 		}
 		return err
 	})
@@ -59,12 +54,7 @@ func (c *Catalog) Check(tables []Table, consent Consent) error {
 
 // CheckReads is the part of Check that a survey of the records can turn against a version which has been admitted.
 func (c *Catalog) CheckReads(tables []Table) error {
-	return eachTable(tables, func(t Table) error {
-		if t.Hashed() {
-			return cmp.Or(c.checkReads(t), c.checkHashed(t, true))
-		}
-		return c.checkReads(t)
-	})
+	return eachTable(tables, c.checkReads)
 }
 
 func eachTable(tables []Table, check func(Table) error) error {
@@ -87,6 +77,8 @@ func (t Table) validate(earlier []Table) error {
 		return fmt.Errorf("it claims to write %d of %d forms", t.Writable, len(t.Forms))
 	case slices.ContainsFunc(earlier, func(other Table) bool { return other.Name == t.Name }):
 		return errors.New("it is declared twice")
+	case t.Hashed():
+		return errors.New("it is declared by the library of v0.6.0 or older; build the program again")
 	}
 	return nil
 }
@@ -97,16 +89,19 @@ func (c *Catalog) checkReads(t Table) error {
 			continue
 		}
 		advice := "keep or add a conversion from it with state.From, until a later deploy has swept the table"
-		if !t.Hashed() && !set[0].isNumbered() {
-			advice += "; v0.6.0 or older stored it, so to add or remove a field, first deploy its type unchanged with this library"
+		if !set[0].isNumbered() {
+			advice = "v0.6.0 or older stored them, so first deploy their type unchanged, or convert from it with state.Merge"
 		}
-		return fmt.Errorf("%w: some records may be only %s, which it cannot read, since it knows only %s; %s", ErrUnreadable, labels(set), labels(t.Forms), advice)
+		return fmt.Errorf("%w: some records may be only %s, which it cannot read, since it knows only %s; %s", ErrUnreadable, labels(set), labels(slices.Concat(t.Forms, t.Merged)), advice)
 	}
 	return c.checkRevival(t)
 }
 
 // checkFields checks each form of t that records have, or that it would write.
 func (c *Catalog) checkFields(t Table, consent Consent) error {
+	if c.mergesItsHistory(t) {
+		return nil
+	}
 	use := c.use(t, consent)
 	last, _ := c.last(t.Name)
 	for i, f := range t.Forms {
@@ -117,9 +112,6 @@ func (c *Catalog) checkFields(t Table, consent Consent) error {
 		converts := i > use.Form || i > 0 && !consent.Rollback
 		serving, _ := last.form(f.Number)
 		if err := c.Histories[t.Name].checkFields(t.Name, f, serving, c.fields(t.Name, f.Number), converts, consent); err != nil {
-			return err
-		}
-		if err := c.checkErases(t, f, use); err != nil {
 			return err
 		}
 	}
@@ -135,7 +127,10 @@ func (c *Catalog) checkOthers(t Table, consent Consent) error {
 	written := after.find(math.MaxUint64).Uses[t.Name].stored(t)
 	for _, r := range slices.Backward(c.Releases) {
 		other, ok := r.table(t.Name)
-		if !ok || r.Phase == Admitted || r.Phase == Retired && cmp.Or(c.checkReads(other), c.checkFits(other)) != nil {
+		if !ok || r.Phase == Admitted || r.hashed() {
+			continue
+		}
+		if r.Phase == Retired && cmp.Or(c.checkReads(other), c.checkFits(other)) != nil {
 			continue
 		}
 		// What a version that runs cannot read already, as after a restore, is not held against t.
@@ -145,9 +140,6 @@ func (c *Catalog) checkOthers(t Table, consent Consent) error {
 		case r.Phase == Writing:
 			return fmt.Errorf("%w: the last requests of version %d may fail, and there is no rolling back, since %w; "+
 				"or pass --allow-breaking", ErrBreaking, r.Version, err)
-		case other.Hashed():
-			return fmt.Errorf("%w: the rollback window of version %d would end at once, since %w; "+
-				"wait until that window closes, or pass --allow-breaking", ErrBreaking, r.Version, errEarlierLibrary)
 		default:
 			return fmt.Errorf("%w: the rollback window of version %d would end at once, since %w; "+
 				"or wait until that window closes, or pass --allow-breaking", ErrBreaking, r.Version, err)
@@ -158,11 +150,8 @@ func (c *Catalog) checkOthers(t Table, consent Consent) error {
 
 // checkKnows says why a version that has served could not read the records that are written next.
 func (c *Catalog) checkKnows(t Table, written Form) error {
-	switch {
-	case c.reads(t, written):
+	if c.reads(t, written) {
 		return nil
-	case t.Hashed():
-		return fmt.Errorf("%w; first deploy the table unchanged with this library", errEarlierLibrary)
 	}
 	return fmt.Errorf("it cannot read %s; convert back to %s with the second function of state.From", written.Label, t.Forms[0].Label)
 }
@@ -170,7 +159,7 @@ func (c *Catalog) checkKnows(t Table, written Form) error {
 // checkFits says why a version that has served could not go on with the fields that the records have.
 func (c *Catalog) checkFits(t Table) error {
 	for _, f := range t.Forms {
-		if t.Hashed() || !c.holds(t, f) {
+		if !c.holds(t, f) {
 			continue
 		}
 		if err := c.checkCarries(t.Name, f); err != nil {

@@ -143,7 +143,7 @@ func (c *Catalog) noteFields(r Release, t Table) {
 		if !c.holds(t, f) {
 			continue
 		}
-		if includes(slices.Concat(c.Held[t.Name]...), []Form{f}) {
+		if includes(slices.Concat(slices.Concat(c.Held[t.Name]...), c.Stored[t.Name]), []Form{f}) {
 			put(&h.Numbers, f.ID, f.Number)
 		}
 		var fields []Field

@@ -1,184 +1,131 @@
 package schema
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 )
 
-// A build of v0.6.0 writes a record in every form that some version reads, and merges them
-// when it reads. This file and hashed_reversal.go serve only such builds, and the step from them.
+// Releases up to v0.6.0 named a schema by a hash of its type. While a table's type changed, they kept a form of each
+// schema in one record, and a conversion merged them. No such build runs any more, but its records and catalogs open.
+//
+// Invariant: a form leaves a record only if the build merges it, or the operator has consented.
 
-// checkHashed is Check for a table of such a build.
-func (c *Catalog) checkHashed(t Table, allowBreaking bool) error {
-	err := cmp.Or(c.checkSuccession(t), c.checkReversal(t))
-	if err == nil && !allowBreaking {
-		err = cmp.Or(c.checkDeletedDown(t), c.checkWrites(t), c.checkPackages(t))
+// mergeAdvice ends each refusal that state.Merge would mend.
+const mergeAdvice = "keep the types and numbers that it had then, and give its conversion up to state.Merge in place of state.From"
+
+// merges returns the hashed forms that t merges into one, newest first. The first is its oldest numbered schema.
+func (t Table) merges() Table {
+	if len(t.Merged) == 0 {
+		return Table{}
 	}
-	return err
+	return Table{Forms: slices.Concat(t.Forms[len(t.Forms)-1:], t.Merged)}
 }
 
-// checkOneForm refuses a later build while records may be in several forms. Only the build that wrote
-// them can merge those, and a later one reads the first that is current and drops the rest.
-func (c *Catalog) checkOneForm(t Table, allowBreaking bool) error {
-	last, ok := c.last(t.Name)
-	if ok && last.Hashed() && len(last.Forms) > 1 && c.lacksOwn(last) {
-		return fmt.Errorf("%w: a build of v0.6.0 or older is still converting it to %s; let that program, built with v0.6.0, serve until "+
-			"its rollback window has closed and it has swept the table, and then delete the state.From", ErrUnreadable, labels(last.Forms[:1]))
+// holdsMerged reports whether records may have a schema that t reads only by a merge.
+func (c *Catalog) holdsMerged(t Table) bool {
+	merged := Table{Forms: t.Merged}
+	return slices.ContainsFunc(slices.Concat(c.Held[t.Name]...), func(f Form) bool { return merged.knows(f.ID) })
+}
+
+// hashedForms returns each hashed form that a record may have, current or stale.
+func (c *Catalog) hashedForms(table string) []Form {
+	forms := c.Stored[table]
+	last, ok := c.last(table)
+	if !ok || !last.Hashed() {
+		return forms
 	}
-	if stored := c.Stored[t.Name]; len(stored) > 1 && !allowBreaking {
-		return fmt.Errorf("%w: records may hold several forms, of %s, and it would keep only that of their last write; "+
-			"pass --allow-breaking to erase the others, or, unless the managers were restored during the change, let a build of v0.6.0 convert and sweep them", ErrBreaking, labels(stored))
+	// Managers before v0.6.0 kept no Stored. No sweep removed the form of a change that was rolled back.
+	forms = withForms(forms, slices.Concat(c.Held[table]...))
+	for _, past := range c.Past[table] {
+		forms = withForms(forms, past.Forms[:max(past.index(last.Forms[0].ID), 0)])
+	}
+	if c.wasConverting(last) {
+		forms = withForms(forms, last.Forms[:1])
+	}
+	return forms
+}
+
+// wasConverting reports whether a hashed declaration has a conversion that some record may still need.
+func (c *Catalog) wasConverting(t Table) bool {
+	lacksOwn := func(set []Form) bool { return !includes(set, t.Forms[:1]) }
+	return t.Hashed() && len(t.Forms) > 1 && slices.ContainsFunc(c.Held[t.Name], lacksOwn)
+}
+
+// mergesItsHistory reports whether the table's history describes only a schema that t merges. That is so if a rebuilt
+// program was rolled back to its build of v0.6.0, which then changed the type and kept the number.
+func (c *Catalog) mergesItsHistory(t Table) bool {
+	last, served := c.last(t.Name)
+	numbered := func(f Form) bool { _, has := c.Histories[t.Name].Numbers[f.ID]; return has }
+	onlyHashed := served && last.Hashed() && !slices.ContainsFunc(slices.Concat(c.Held[t.Name]...), Form.isNumbered)
+	return onlyHashed && slices.ContainsFunc(t.Merged, numbered)
+}
+
+// checkMerges refuses a build that would have to merge forms, and does not.
+func (c *Catalog) checkMerges(t Table) error {
+	merges := t.merges()
+	if last, _ := c.last(t.Name); c.wasConverting(last) && !merges.knows(last.Forms[0].ID) {
+		return fmt.Errorf("%w: a build of v0.6.0 or older was converting it to %s; %s", ErrUnreadable, labels(last.Forms[:1]), mergeAdvice)
+	}
+	read := slices.DeleteFunc(slices.Clone(c.hashedForms(t.Name)), func(f Form) bool { return c.place(t, f) < 0 })
+	if len(read) > 1 && !includes(merges.Forms, read) {
+		return fmt.Errorf("%w: v0.6.0 or older may have stored %s in one record; %s", ErrUnreadable, labels(read), mergeAdvice)
 	}
 	return nil
 }
 
-// lacksOwn reports whether some record may lack t's own form.
-func (c *Catalog) lacksOwn(t Table) bool {
-	return slices.ContainsFunc(c.Held[t.Name], func(set []Form) bool { return !includes(set, t.Forms[:1]) })
+// checkDroppedForms refuses a build whose writes would take a form out of a record without merging it.
+func (c *Catalog) checkDroppedForms(t Table) error {
+	forms := c.hashedForms(t.Name)
+	if len(forms) <= 1 || includes(t.merges().Forms, forms) {
+		return nil
+	}
+	return fmt.Errorf("%w: v0.6.0 or older may have stored %s in one record, and it would erase those that it does not read; %s, or pass --allow-breaking",
+		ErrBreaking, labels(forms), mergeAdvice)
 }
 
-// needsHashedSweep waits until a reversal lets the old form go, since a sweep runs once.
-func (c *Catalog) needsHashedSweep(t Table) bool {
-	wanted := c.lacksOwn(t) || len(c.unswept(t)) > 0
-	return wanted && len(c.written(t)) == 1 && len(c.reversedBy(t)) == 0
-}
-
-func (c *Catalog) noteHashedSweep(t Table) {
-	c.Held[t.Name] = [][]Form{t.Forms[:1]}
-	if h, ok := c.Histories[t.Name]; ok {
-		h.Fields, h.Numbers = nil, nil // They describe the records that this sweep has converted.
+// noteMerges is part of the cut to a version that declares t. The operator has given up the forms that t does not merge.
+func (c *Catalog) noteMerges(t Table) {
+	merges, before := t.merges(), c.hashedForms(t.Name)
+	if c.mergesItsHistory(t) {
+		h := c.Histories[t.Name]
+		h.Fields, h.Numbers = nil, nil
 		c.Histories[t.Name] = h
 	}
-	gone := Table{Forms: c.unswept(t)}
-	put(&c.Stored, t.Name, slices.DeleteFunc(slices.Clone(c.Stored[t.Name]), func(f Form) bool { return gone.knows(f.ID) }))
+	delete(c.Past, t.Name)
+	delete(c.Stored, t.Name)
+	c.store(t.Name, slices.DeleteFunc(slices.Clone(before), func(f Form) bool { return !merges.knows(f.ID) }))
 }
 
-// reads reports whether t can read what writer can write.
-func (t Table) reads(writer Table) bool { return t.firstKnown(writer.Forms[:writer.Writable]) >= 0 }
-
-// firstKnown returns the index of the first of forms that t can read, or -1.
-func (t Table) firstKnown(forms []Form) int {
-	return slices.IndexFunc(forms, func(f Form) bool { return t.knows(f.ID) })
-}
-
-// unswept returns the older forms of t that records may have, and that a sweep will remove.
-func (c *Catalog) unswept(t Table) []Form {
-	stored, lasting := Table{Forms: c.Stored[t.Name]}, c.keptForGood(t)
-	return slices.DeleteFunc(slices.Clone(t.Forms[1:]), func(f Form) bool {
-		return !stored.knows(f.ID) || slices.Contains(lasting, f.ID)
-	})
-}
-
-// written returns the forms that a writer of t must write so that every version
-// that can be served is. Forms in between are written too, since a merge on the
-// way back up would otherwise lose the fields that they introduced.
-func (c *Catalog) written(t Table) []Form {
-	last := 0
-	for _, r := range c.Releases {
-		if reader, ok := r.table(t.Name); ok {
-			last = max(last, reader.firstKnown(t.Forms[:t.Writable]))
-		}
-	}
-	return t.Forms[:last+1]
-}
-
-// store adds forms to Stored. The latest writer that names a form's packages decides them.
+// store adds the hashed ones among forms to Stored.
 func (c *Catalog) store(table string, forms []Form) {
-	stored := slices.Clone(c.Stored[table])
-	for _, f := range forms {
-		if f.isNumbered() {
-			continue
-		}
-		if i := (Table{Forms: stored}).index(f.ID); i < 0 {
-			stored = append(stored, f)
-		} else if f.Opaque != "" {
-			stored[i] = f
-		}
+	if stored := withForms(c.Stored[table], forms); len(stored) > 0 {
+		put(&c.Stored, table, stored)
 	}
-	put(&c.Stored, table, stored)
 }
 
-// checkSuccession refuses a table that can read every record, and would still lose
-// track of a part of them. It must either go back to a schema that the last writer
-// converts from, or go on from that writer's own with all that is still to be swept.
-func (c *Catalog) checkSuccession(t Table) error {
-	last, ok := c.last(t.Name)
-	// After a restore, the records may be those of a later writer than the catalog knows.
-	if !ok || !slices.ContainsFunc(c.Held[t.Name], func(set []Form) bool { return last.firstKnown(set) >= 0 }) {
-		return nil
-	}
-	// A record is read from the first of its forms that the reader knows.
-	if first := t.firstKnown(last.Forms); first > 0 && last.Forms[first].ID == t.Forms[0].ID {
-		return nil
-	}
-	if own := last.Forms[:1]; !t.knows(own[0].ID) {
-		return fmt.Errorf("%w: the latest records are %s, and it would read them through an older schema and lose the fields that this one added; "+
-			"keep that type, and convert from it with state.From", ErrUnreadable, labels(own))
-	}
-	left := slices.DeleteFunc(c.unswept(last), func(f Form) bool { return t.knows(f.ID) })
-	if len(left) > 0 && last.index(t.Forms[0].ID) <= 0 && !c.released(t) {
-		return fmt.Errorf("%w: records may still hold %s, which only a build that converts from it can remove; "+
-			"keep that conversion until the table has been swept", ErrUnreadable, labels(left))
-	}
-	return nil
-}
-
-// released reports whether t is the declaration of a version that runs or can be rolled back to.
-func (c *Catalog) released(t Table) bool {
-	return slices.ContainsFunc(c.Releases, func(r Release) bool { other, _ := r.table(t.Name); return other.Equal(t) })
-}
-
-// checkWrites refuses a table whose records would be closed to a version that runs, or
-// to one that can still be rolled back to.
-func (c *Catalog) checkWrites(t Table) error {
-	for _, r := range slices.Backward(c.Releases) {
-		other, ok := r.table(t.Name)
-		switch {
-		case ok && r.Phase == Writing && !other.Hashed() && !other.knows(t.Forms[0].ID):
-			return fmt.Errorf("%w: version %d keeps one form in a record, so its last requests would erase what only %s has; "+
-				"build this change with the library that version %[2]d has, or pass --allow-breaking", ErrBreaking, r.Version, labels(t.Forms[:1]))
-		case !ok || other.reads(t):
-		case r.Phase == Writing:
-			return fmt.Errorf("%w: version %d cannot read %s, so its last requests may fail and there is no "+
-				"rolling back; add a conversion back to %s, or pass --allow-breaking",
-				ErrBreaking, r.Version, labels(t.Forms[:1]), labels(other.Forms[:1]))
-		case r.Phase == Retired && c.checkReads(other) == nil:
-			return fmt.Errorf("%w: version %d cannot read %s, so its rollback window would end at once; "+
-				"keep a conversion back to %s until that window closes, or pass --allow-breaking",
-				ErrBreaking, r.Version, labels(t.Forms[:1]), labels(other.Forms[:1]))
+// withForms returns a copy of known that also has the hashed ones among more.
+func withForms(known, more []Form) []Form {
+	known = slices.Clone(known)
+	for _, f := range more {
+		if !f.isNumbered() && !(Table{Forms: known}).knows(f.ID) {
+			known = append(known, f)
 		}
 	}
-	return nil
-}
-
-// checkDeletedDown refuses a one-way conversion that has been two-way, until the table is swept. An
-// older version may have updated a record that has the newer form, and if up ignores that form, only
-// down could tell which of its fields to keep.
-func (c *Catalog) checkDeletedDown(t Table) error {
-	if t.Writable == len(t.Forms) || c.released(t) {
-		return nil
-	}
-	pair := t.Forms[t.Writable-1 : t.Writable+1]
-	twoWay := func(other Table) bool { return includes(other.Forms[:other.Writable], pair) }
-	last, _ := c.last(t.Name)
-	deleted := slices.ContainsFunc(c.Past[t.Name], twoWay) && (twoWay(last) || !includes(last.Forms, pair))
-	if deleted && includes(slices.Concat(c.Stored[t.Name], slices.Concat(c.Held[t.Name]...)), pair[1:]) {
-		return fmt.Errorf("%w: it ends any rollback window, and records that were last written as %s lose the fields of %s that up "+
-			"does not take from previous; keep the conversion back until the table has been swept, or pass --allow-breaking",
-			ErrBreaking, labels(pair[1:]), labels(pair[:1]))
-	}
-	return nil
+	return known
 }
 
 // checkPackages refuses a form that has a stored one's ID, and takes a type from another package.
 func (c *Catalog) checkPackages(t Table) error {
+	declared := Table{Forms: slices.Concat(t.Forms, t.Merged)}
 	for _, stored := range c.Stored[t.Name] {
-		i := t.index(stored.ID)
-		if i >= 0 && stored.Opaque != "" && t.Forms[i].Opaque != "" && t.Forms[i].Opaque != stored.Opaque {
+		i := declared.index(stored.ID)
+		if i < 0 || stored.Opaque == "" {
+			continue
+		}
+		if now := declared.Forms[i].Opaque; now != stored.Opaque {
 			return fmt.Errorf("%w: its records were marshalled by %s, and it would read them with %s; give the new schema a higher "+
 				"state.Number and convert with state.From, or pass --allow-breaking if the code only moved and writes the same bytes",
-				ErrBreaking, stored.Opaque, t.Forms[i].Opaque)
+				ErrBreaking, stored.Opaque, now)
 		}
 	}
 	return nil

@@ -89,6 +89,6 @@ func (c *Catalog) holdFound(table string, set []Form) {
 func ReadsAllOf(tables, others []Table) bool {
 	return !slices.ContainsFunc(tables, func(t Table) bool {
 		other, declared := Release{Tables: others}.table(t.Name)
-		return !declared || t.Hashed() != other.Hashed() || !includes(t.Forms, other.Forms)
+		return !declared || other.Hashed() || !includes(t.Forms, other.Forms) || !includes(t.Merged, other.Merged)
 	})
 }

@@ -58,7 +58,7 @@ func (c *Catalog) epochs(version uint64, t Table, consent Consent) (epochs map[s
 // convertsBelow reports whether t may meet a record whose schema is below number. The record's entries
 // then depend on the code of a conversion, and nothing can show that the build before had the same.
 func (c *Catalog) convertsBelow(t Table, number uint64) bool {
-	return slices.ContainsFunc(t.Forms, func(f Form) bool { return f.Number < number && c.holds(t, f) })
+	return c.holdsMerged(t) || slices.ContainsFunc(t.Forms, func(f Form) bool { return f.Number < number && c.holds(t, f) })
 }
 
 // ends returns Use.Ends for a version that is admitted now, with the given epochs.

@@ -1,7 +1,6 @@
 package schema
 
 import (
-	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -100,16 +99,4 @@ func (c *Catalog) nestings(t Table, erasures []Erasure) (nestings map[uint64]Nes
 		}
 	}
 	return nestings
-}
-
-// checkErases refuses a build that would carry an erased value, and mark its record as free of it.
-func (c *Catalog) checkErases(t Table, f Form, use Use) error {
-	hidden, _ := c.hidden(t.Name, f, use.Erasures)
-	for _, e := range hidden {
-		if h := c.Histories[t.Name]; !t.ErasesCarried && (e.Stamp > h.Swept || h.Resweep) {
-			return fmt.Errorf("%w: %s is being erased within a field that it does not declare, which its library cannot do; "+
-				"wait until the table has been swept, or build it with a later library", ErrUnreadable, describe(e.Path))
-		}
-	}
-	return nil
 }

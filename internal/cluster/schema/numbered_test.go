@@ -1,7 +1,6 @@
 package schema_test
 
 import (
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"slices"
@@ -104,25 +103,6 @@ func TestAFieldsTypeFromAnotherPackageNeedsConsent(t *testing.T) {
 	must.Pass(t, c.Admit(2, from("b/decimal"), schema.Consent{Breaking: true}))
 	c.Cut(2)
 	check(t, &c, from("b/decimal"), nil)
-}
-
-func TestTheFormOfARolledBackBuildOfTheEarlierReleaseIsErasedOnlyWithConsent(t *testing.T) {
-	var c schema.Catalog
-	rebuilt := twoWay(form(0, "A"))
-	hash := rebuilt[0].Forms[0].ID
-	rollOut(t, &c, 1, build(1, hash))
-	rollOut(t, &c, 2, build(2, 2, hash))
-	rollOut(t, &c, 3, build(1, hash))
-	c.CloseWindow(2)
-	check(t, &c, rebuilt, schema.ErrBreaking)
-	must.Pass(t, c.Admit(4, rebuilt, schema.Consent{Breaking: true}))
-	c.Cut(4)
-	check(t, &c, rebuilt, nil)
-	check(t, &c, build(1, hash), nil)
-	// A build of the earlier release would add a form, which version 4 drops.
-	if err := c.Check(build(2, 2, hash), schema.Consent{}); !errors.Is(err, schema.ErrBreaking) {
-		t.Errorf("got %v", err)
-	}
 }
 
 func TestAProgramWithTooManyFieldsIsRefused(t *testing.T) {

@@ -25,20 +25,6 @@ func TestAFieldStaysRemovedThroughARollbackOfItsRollback(t *testing.T) {
 	check(t, &c, twoWay(form(0, "A", "B", "C")), schema.ErrRemoved)
 }
 
-func TestATypeMayChangeUnderTheEarlierReleaseAfterARollbackToIt(t *testing.T) {
-	var c schema.Catalog
-	before, after := form(0, "A"), form(0, "A")
-	after.ID, after.Fields[1].Type = 2, "int"
-	rollOut(t, &c, 1, build(1, before.ID))
-	rollOut(t, &c, 2, twoWay(before))
-	rollBack(t, &c, 3, build(1, before.ID))
-	c.CloseWindow(2)
-	rollOut(t, &c, 4, build(2, after.ID, before.ID))
-	c.CloseWindow(3)
-	c.Swept(4, "t")
-	check(t, &c, twoWay(after), nil)
-}
-
 func TestAnErasureOutlivesAnOlderBackupAndIsSweptAgain(t *testing.T) {
 	var c schema.Catalog
 	rollOut(t, &c, 1, twoWay(form(0, "A", "B")))

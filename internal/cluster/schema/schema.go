@@ -5,8 +5,8 @@
 // one number, fields come and go freely: a name keeps its type, and each version carries the
 // fields that it does not declare. Between numbers, the program converts.
 //
-// Builds of v0.6.0 name a schema by a hash of its type instead, and store several forms in one
-// record. Such schemas are called hashed, and the files of that name hold the rules for them.
+// Releases up to v0.6.0 named a schema by a hash of its type instead, and stored several forms in one
+// record. Such schemas are called hashed, and hashed.go has the rules by which their records open.
 package schema
 
 import (
@@ -37,7 +37,7 @@ type Form struct {
 	Opaque string `cbor:",omitempty" json:",omitempty"`
 	Number uint64 `cbor:",omitempty" json:",omitempty"`
 	// Fields describes the whole value, and then each field after the one that holds it.
-	// A build of v0.6.0 gives neither Fields nor Number.
+	// A build of v0.6.0 or older gave neither Fields nor Number.
 	Fields []Field `cbor:",omitempty" json:",omitempty"`
 	// Stale marks a form that a survey found in a record, and that its last write did not produce.
 	Stale bool `cbor:",omitempty" json:",omitempty"`
@@ -58,13 +58,15 @@ type Table struct {
 	Forms []Form
 	// Writable is how many of the first Forms it can write: at least 1.
 	Writable int
+	// Merged lists the hashed schemas that it merges into the last of Forms, newest first. They have no number.
+	Merged []Form `cbor:",omitempty" json:",omitempty"`
 	// KeepFor is how long it asks for a record to be kept after its last write, or 0 for ever.
 	KeepFor time.Duration `cbor:",omitempty" json:",omitempty"`
 	// Indexes has the definition of each, sorted.
 	Indexes []string `cbor:",omitempty" json:",omitempty"`
 	// Refilled has those of the Indexes whose entries depend on this build's marshalling methods, sorted.
 	Refilled []string `cbor:",omitempty" json:",omitempty"`
-	// ErasesCarried says that its library follows Use.Nestings, which that of v0.7.0 does not.
+	// ErasesCarried is set by the library of v0.8.0. Only that release's managers read it, and they may lead until all are upgraded.
 	ErasesCarried bool `cbor:",omitempty" json:",omitempty"`
 }
 
@@ -72,19 +74,6 @@ type Table struct {
 type Policy struct {
 	// Uses is fixed when the version is admitted, so no process can have an outdated one.
 	Uses map[string]Use `cbor:",omitempty"`
-
-	// The rest is for builds of v0.6.0, which are correct with an outdated one.
-
-	// Write says, for each table, how many of its first Forms a write must hold.
-	Write map[string]int
-	// Keep lists, for each table, the older forms that must stay in a record even
-	// if they are not written, because another version takes them for newer.
-	Keep map[string][]ID
-	// Stamp marks the tables whose records must name the version that wrote them.
-	// An earlier version drops no form from such a record, whatever its policy.
-	Stamp map[string]bool
-	// Pack allows the forms of a large record to be compressed together.
-	Pack bool `cbor:",omitempty"`
 }
 
 // Equal reports whether two policies say the same.
@@ -94,10 +83,11 @@ func (p Policy) Equal(other Policy) bool { return reflect.DeepEqual(p, other) }
 func (t Table) Equal(other Table) bool {
 	same := func(a, b Form) bool { return a.ID == b.ID && slices.Equal(a.Fields, b.Fields) }
 	return t.Name == other.Name && t.Writable == other.Writable && slices.EqualFunc(t.Forms, other.Forms, same) &&
+		slices.EqualFunc(t.Merged, other.Merged, same) &&
 		slices.Equal(t.Indexes, other.Indexes) && slices.Equal(t.Refilled, other.Refilled)
 }
 
-// Hashed reports whether t was declared by a build of v0.6.0 or older.
+// Hashed reports whether t was declared by a build of v0.6.0 or older. A catalog may still list one, but it never runs.
 func (t Table) Hashed() bool { return len(t.Forms) == 0 || len(t.Forms[0].Fields) == 0 }
 
 // knows reports whether one of t's forms has the given hash.

@@ -9,7 +9,7 @@ import (
 // A Summary tells an operator where one table stands.
 type Summary struct {
 	Name string `json:"name"`
-	// Number is that of the schema that served last. A build of v0.6.0 gives none.
+	// Number is that of the schema that served last. A build of v0.6.0 or older gave none.
 	Number *uint64 `json:"schema,omitempty"`
 	// Stored names the schemas that records may have. Mixed is set unless that is only the one that served last.
 	Stored []string `json:"stored"`

@@ -10,7 +10,7 @@ type Use struct {
 	// Form is the place in the table's Forms of the schema that it writes. A record that has a newer
 	// one keeps that, so no record ever goes back.
 	Form int `cbor:",omitempty"`
-	// Hashed has that schema named by its hash, so that a build of v0.6.0 can read the record.
+	// Hashed has that schema named by its hash. Only a build of v0.8.0 that was admitted by managers of that release can have it.
 	Hashed bool `cbor:",omitempty"`
 	// Numbers and Erasures are as in History.
 	Numbers  map[ID]uint64 `cbor:",omitempty"`
@@ -46,10 +46,10 @@ func (u Use) stored(t Table) Form {
 	return numbered
 }
 
-// place returns the place in t.Forms of the form with which t reads a stored one, or -1.
+// place returns the place in t.Forms of the form with which t reads a stored one, or -1. A merged one lies beyond the last.
 func (c *Catalog) place(t Table, stored Form) int {
-	if t.Hashed() {
-		return t.index(stored.ID)
+	if (Table{Forms: t.Merged}).knows(stored.ID) {
+		return len(t.Forms)
 	}
 	number, known := c.Histories[t.Name].Numbers[stored.ID]
 	return slices.IndexFunc(t.Forms, func(f Form) bool {
@@ -64,27 +64,23 @@ func (c *Catalog) reads(t Table, set ...Form) bool {
 
 // holds reports whether t may read some record with its form f.
 func (c *Catalog) holds(t Table, f Form) bool {
-	return c.reads(Table{Name: t.Name, Forms: []Form{f}}, slices.Concat(c.Held[t.Name]...)...)
+	only := Table{Name: t.Name, Forms: []Form{f}}
+	if f.ID == t.Forms[len(t.Forms)-1].ID {
+		only.Merged = t.Merged
+	}
+	return c.reads(only, slices.Concat(c.Held[t.Name]...)...)
 }
 
 // use decides how a version that is admitted now uses the table t.
 func (c *Catalog) use(t Table, consent Consent) Use {
 	h := c.Histories[t.Name]
 	erasures := slices.Concat(h.Erasures, c.erasures(t, consent))
-	var choices []Use
-	for i := range t.Writable {
-		choices = append(choices, Use{Form: i})
-		// A hashed record has no place to name an erasure, and would let a build of v0.6.0 write, which ends no epoch.
-		if len(erasures) == 0 && len(t.Indexes) == 0 {
-			choices = append(choices, Use{Form: i, Hashed: true})
-		}
-	}
 	use, ok := c.inherit(t, consent)
 	if !ok {
-		use = c.choose(t, choices)
+		use = c.choose(t)
 		use.Erasures, use.Nestings = erasures, c.nestings(t, erasures)
 	}
-	use.Numbers = h.Numbers
+	use.Numbers, use.Hashed = h.Numbers, false
 	return use
 }
 
@@ -99,22 +95,23 @@ func (c *Catalog) inherit(t Table, consent Consent) (Use, bool) {
 	return Use{}, false
 }
 
-// choose returns the first of choices that every version can read which runs or can be rolled back to.
+// choose returns the use that writes the newest form which every version can read that runs or can be rolled back to.
 // If the change is breaking, it spares at least those that run.
-func (c *Catalog) choose(t Table, choices []Use) Use {
+func (c *Catalog) choose(t Table) Use {
 	for _, windows := range []bool{true, false} {
-		for _, use := range choices {
+		for form := range t.Writable {
+			use := Use{Form: form}
 			shutsOut := func(r Release) bool {
 				other, ok := r.table(t.Name)
 				matters := r.Phase == Writing || windows && r.Phase == Retired && c.checkReads(other) == nil
-				return ok && matters && !c.reads(other, use.stored(t))
+				return ok && matters && !r.hashed() && !c.reads(other, use.stored(t))
 			}
 			if !slices.ContainsFunc(c.Releases, shutsOut) {
 				return use
 			}
 		}
 	}
-	return choices[0]
+	return Use{}
 }
 
 // erasures returns what consent erases from t: each named field that records may hold, and
@@ -151,8 +148,12 @@ func (c *Catalog) since(version uint64, t Table, use Use) uint64 {
 
 // outdates reports whether a sweep by use would rewrite a record whose current forms are set.
 func (c *Catalog) outdates(t Table, use Use, set []Form) bool {
-	place := c.place(t, set[0])
-	return place > use.Form || place == use.Form && !use.Hashed && !set[0].isNumbered()
+	read := slices.IndexFunc(set, func(f Form) bool { return c.place(t, f) >= 0 })
+	if read < 0 {
+		return false
+	}
+	place, renames := c.place(t, set[read]), !use.Hashed && !set[read].isNumbered()
+	return place > use.Form || place == use.Form && renames
 }
 
 // needsSweep reports whether some record may be in an older form than use writes, or hold an erased field.
@@ -165,6 +166,7 @@ func (c *Catalog) needsSweep(t Table, use Use) bool {
 func (c *Catalog) noteSweep(t Table, use Use) {
 	outdated := func(set []Form) bool { return c.outdates(t, use, set) }
 	put(&c.Held, t.Name, slices.DeleteFunc(slices.Clone(c.Held[t.Name]), outdated))
+	delete(c.Stored, t.Name) // The sweep has left each record with one form.
 	h := c.Histories[t.Name]
 	h.Swept, h.Resweep = max(h.Swept, use.Erased()), false
 	put(&c.Histories, t.Name, h)

@@ -73,9 +73,7 @@ func (s *State) Abort(version control.Version, wall time.Time) (*State, error) {
 
 // Restore returns the state with which to go on from a backup of s, given that no version above highest was made since.
 func (s *State) Restore(highest control.Version, wall time.Time) *State {
-	next := s.Restart(highest, "the managers were restored from a backup", wall)
-	next.Data.Restored()
-	return next
+	return s.Restart(highest, "the managers were restored from a backup", wall)
 }
 
 // Restart returns the state in which no version up to highest, nor any that s knows, may run or write. Its Floor
@@ -160,9 +158,6 @@ func (s *State) cut(version control.Version, warning string, wall time.Time) *St
 			s.keep(old, r)
 		} else {
 			r.JudgeFor = 0 // there is nothing to go back to
-		}
-		if cmp.Or(r.Target, r.Build.Origin) < s.Serving.Build.Origin {
-			s.Data.RollBack(version)
 		}
 		if !s.blueRuns() {
 			s.Closing = cmp.Or(s.Closing, s.Blue.Version)

@@ -52,7 +52,7 @@ func (f *fixture) settle(swept ...string) {
 func table(n int) []schema.Table {
 	t := schema.Table{Name: "stock", Writable: n}
 	for id := n; id > 0; id-- {
-		t.Forms = append(t.Forms, schema.Form{ID: schema.ID(id)})
+		t.Forms = append(t.Forms, schema.Form{ID: schema.ID(id), Number: uint64(id), Fields: []schema.Field{{Type: "int"}}})
 	}
 	return []schema.Table{t}
 }
@@ -105,19 +105,20 @@ func TestSweepWaitsForTheRollbackWindow(t *testing.T) {
 	f := newFixture(t)
 	f.submit(Request{Build: Build{Tables: table(1)}})
 	f.submit(Request{Build: Build{Tables: table(2)}})
+	f.settle()
 	for _, step := range []struct {
-		wait        time.Duration
-		swept, want []string
-	}{
-		{0, nil, nil},
-		{schema.RollbackWindow - 1, nil, nil},
-		{1, nil, []string{"stock"}},
-		{0, []string{"stock"}, nil},
-	} {
+		wait time.Duration
+		want []string
+	}{{0, nil}, {schema.RollbackWindow - 1, nil}, {1, []string{"stock"}}} {
 		f.now = f.now.Add(step.wait)
-		if f.settle(step.swept...); !slices.Equal(f.state.Data.Sweeps(2), step.want) {
-			t.Fatalf("%+v: the sweeps are %v", step, f.state.Data.Sweeps(2))
+		f.settle()
+		f.submit(Request{Build: Build{Tables: table(2)}})
+		if f.settle(); !slices.Equal(f.state.Data.Sweeps(f.state.Last), step.want) {
+			t.Fatalf("%+v: the sweeps are %v", step, f.state.Data.Sweeps(f.state.Last))
 		}
+	}
+	if f.settle("stock"); f.state.Data.Sweeps(f.state.Last) != nil {
+		t.Error("the sweep is asked for again")
 	}
 }
 

@@ -47,9 +47,7 @@ func (k *Keeper) restartForOtherStore() error {
 	if state.Last == 0 {
 		return nil // Any version that the store knows of makes these managers restored ones.
 	}
-	next := state.Restart(0, "the managers took over a store", time.Now())
-	next.Data.Restored()
-	return k.leader.Advance(next)
+	return k.leader.Advance(state.Restart(0, "the managers took over a store", time.Now()))
 }
 
 // historiesOfBackup returns those in a backup's seal. It may have records of a table and no history of

@@ -10,7 +10,8 @@ import (
 )
 
 func TestOnlyADisputeAboutItsOwnChangesHoldsUpABuild(t *testing.T) {
-	older, newer := []schema.Form{{ID: 1}}, []schema.Form{{ID: 2}}
+	fields := []schema.Field{{Type: "int"}}
+	older, newer := []schema.Form{{ID: 1, Fields: fields}}, []schema.Form{{ID: 2, Fields: fields}}
 	both := append(newer, older...)
 	tables := func(swept, changed []schema.Form) []schema.Table {
 		return []schema.Table{{Name: "swept", Forms: swept}, {Name: "changed", Forms: changed}}
