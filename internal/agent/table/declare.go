@@ -32,6 +32,8 @@ type Options struct {
 	Merges []Merge
 	// KeepFor, if set, is how long a record is kept after its last write.
 	KeepFor *time.Duration
+	// TrustMethods lets the newest build drop the stored bytes that marshalling methods do not write back.
+	TrustMethods bool
 	// Private keeps the table out of Declared.
 	Private bool
 }
@@ -59,6 +61,8 @@ type Declaration struct {
 	// undefined has the indexes that defineIndexes has yet to add, under defining.
 	undefined []*Index
 	defining  sync.Mutex
+	// trustsMethods is Options.TrustMethods.
+	trustsMethods bool
 }
 
 // Any is implemented by whatever embeds a *Declaration.
@@ -80,7 +84,7 @@ func Declare(name string, t reflect.Type, options Options) *Declaration {
 
 // declare is Declare for a table whose space has a prefix.
 func declare(prefix, name string, t reflect.Type, options Options) *Declaration {
-	d := &Declaration{schema: schema.Table{Name: prefix + name, Writable: 1}}
+	d := &Declaration{schema: schema.Table{Name: prefix + name, Writable: 1}, trustsMethods: options.TrustMethods}
 	if !validName.MatchString(name) {
 		d.err = errBadName
 	} else {

@@ -66,6 +66,9 @@ type Table struct {
 	Indexes []string `cbor:",omitempty" json:",omitempty"`
 	// Refilled has those of the Indexes whose entries depend on this build's marshalling methods, sorted.
 	Refilled []string `cbor:",omitempty" json:",omitempty"`
+	// Editions has a hash of each type in it that marshals itself, by the type's name. One that changes suggests other
+	// methods. Only the description that a deploy asks for has them, so Equal leaves them out.
+	Editions map[string]uint64 `cbor:",omitempty" json:",omitempty"`
 	// ErasesCarried is set by the library of v0.8.0. Only that release's managers read it, and they may lead until all are upgraded.
 	ErasesCarried bool `cbor:",omitempty" json:",omitempty"`
 }

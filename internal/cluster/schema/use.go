@@ -22,6 +22,13 @@ type Use struct {
 	// Indexes has the epoch of each index that it declares. Ends has those that it must end before it writes.
 	Indexes map[string]Epoch `cbor:",omitempty"`
 	Ends    []IndexEpoch     `cbor:",omitempty"`
+
+	// The rest is only in a Policy, since it changes as other versions come: see beside.
+
+	// Superseded is set if records may hold what a later build's marshalling methods wrote.
+	Superseded bool `cbor:",omitempty"`
+	// Plain has, by the number of a schema, the fields that the version lacks and whose zero reads like no field.
+	Plain map[uint64][]string `cbor:",omitempty"`
 }
 
 // Erased returns the stamp of the latest erasure, or 0.
