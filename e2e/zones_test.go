@@ -102,6 +102,18 @@ func TestTwoZonesAreNotToldThatTheyWouldSurvive(t *testing.T) {
 	})
 }
 
+func TestAFleetWhoseServersAreDeadInOneZoneIsNotToldThatItWouldSurvive(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Managers: 3, Machines: 3, Zones: 3})
+	c.awaitStatus("the whole fleet would survive", func(s status) bool { return s.ZoneLoss != nil && s.ZoneLoss.Survives })
+	c.Managers[0].Kill()
+	c.Shards[0][0].Kill()
+	c.awaitStatus("the forecast counts the dead", func(s status) bool {
+		return s.ZoneLoss != nil && !s.ZoneLoss.Survives && s.ZoneLoss.MembersDown == 1
+	})
+	contains(t, c.ok("status"), "it would stop the managers, with 1 of that group already out of service")
+}
+
 func TestZonesThatAreDrainedAtOnceLeaveOne(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Managers: 3, Machines: 3, Zones: 3})

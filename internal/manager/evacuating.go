@@ -131,8 +131,8 @@ func withGroups(machines *planner.ZoneLoss, view heal.View) *planner.ZoneLoss {
 		return nil
 	}
 	for _, g := range view.Groups {
-		if zone, excess := view.Exposure(g.Addresses(), g.Database); excess > 0 {
-			return &planner.ZoneLoss{Zone: zone, Stops: groupName(g), CPU: machines.CPU, MachinesNeeded: machines.MachinesNeeded}
+		if zone, down := view.FatalZone(g); zone != "" {
+			return &planner.ZoneLoss{Zone: zone, Stops: groupName(g), MembersDown: down, CPU: machines.CPU, MachinesNeeded: machines.MachinesNeeded}
 		}
 	}
 	return machines

@@ -168,6 +168,30 @@ func (v View) Exposure(members []string, database bool) (zone string, excess int
 	return zone, excess
 }
 
+// FatalZone returns a zone without which the group's live members would be too few to serve, and how many members are
+// not live now. Unlike Exposure, which counts seats, it is a forecast. The zone is "" if the group would survive the loss of any.
+func (v View) FatalZone(g Group) (zone string, down int) {
+	live := map[string]int{}
+	for _, m := range g.Members {
+		s := v.Servers[m.Address]
+		if counts := g.Database || m.Trusted || m.Healthy; counts && s.Up && !s.Failing {
+			live[s.Zone]++
+		} else {
+			down++
+		}
+	}
+	fewest := len(g.Members)/2 + 1
+	if g.Database {
+		fewest = 1
+	}
+	for _, name := range slices.Sorted(maps.Keys(v.zonesUp())) {
+		if left := len(g.Members) - down - live[name]; left < fewest {
+			zone, fewest = name, left
+		}
+	}
+	return zone, down
+}
+
 // choose returns the spare that shares a zone, and then a host, with the fewest of the
 // members. Among equals it takes the first. It returns "" if there is no spare.
 func (v View) choose(spares, members []string) string {

@@ -149,7 +149,7 @@ func (c *comparison) wentWrong() (n float64) {
 	return n
 }
 
-// unanswered keeps a route that has yet to answer from passing for one that is no worse than before.
+// unanswered keeps a route that has yet to answer from passing for one that is within its limits.
 func (c *comparison) unanswered(key string) finding {
 	l, before := c.ledgers[key], c.before(key).All
 	now := sum(l.slots)

@@ -178,11 +178,7 @@ func (j *Judge) Decide(now clock.Time) Verdict {
 	case 2*unheard >= len(j.troubles.machines) || unheard > j.troubles.down() && answers < leastAnswers:
 		return awaiting(patient, fmt.Sprintf("%d of %d machines have not reported on it", unheard, len(j.troubles.machines)))
 	case answers >= leastAnswers:
-		text := fmt.Sprintf("no worse than version %d over %d requests", blue, c.all.arrived())
-		if remarks := describe(findings, remarked); remarks != "" {
-			text += ", apart from " + remarks
-		}
-		return Verdict{Good, text}
+		return Verdict{Good, c.figures(describe(findings, remarked))}
 	case c.usual.Steady:
 		return awaiting(patient, fmt.Sprintf("%s; version %d had steady traffic until the cut", scant, blue))
 	case patient && c.all.arrived() > 0 && now.Sub(c.latest.time()) < longestLull:

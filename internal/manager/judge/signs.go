@@ -23,7 +23,7 @@ const (
 // which more is worse.
 type sign struct {
 	measure func(Requests) sample
-	// limit returns the highest mean that is no worse than a usual one, which was taken of n requests.
+	// limit returns the highest mean that is accepted beside a usual one, which was taken of n requests.
 	limit func(usual, n float64) float64
 	// allow returns what some requests' mean may be under the conditions of their time.
 	allow func(limit float64, r Requests, c conditions) float64
@@ -79,6 +79,10 @@ func outright(r Requests) sample {
 
 func latencies(r Requests) sample {
 	return sample{float64(r.Ended.Count[control.Answered]), r.Ended.Took, r.Ended.Squares}
+}
+
+func meanLatency(r Requests) time.Duration {
+	return time.Duration(latencies(r).mean() * float64(time.Second)).Round(100 * time.Microsecond)
 }
 
 // lost is the share of requests that got no proper answer. A few requests may have hidden a usual share
@@ -146,9 +150,6 @@ var slow = &sign{
 		return limit
 	},
 	describe: func(now, before Requests) string {
-		mean := func(r Requests) time.Duration {
-			return time.Duration(latencies(r).mean() * float64(time.Second)).Round(100 * time.Microsecond)
-		}
-		return fmt.Sprintf("its mean latency is %v, against %v", mean(now), mean(before))
+		return fmt.Sprintf("its mean latency is %v, against %v", meanLatency(now), meanLatency(before))
 	},
 }
