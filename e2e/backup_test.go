@@ -71,7 +71,7 @@ func TestAContinuousBackupRestoresATableTheStoreAndEverything(t *testing.T) {
 	shipped()
 	c.Machines[0].Kill()
 	c.wipe(slices.Concat(c.Managers, slices.Concat(c.Shards...))...)
-	c.ok("restore", "managers", "managers.zip")
+	c.ok("restore", "managers", "managers.zip", "--keep-config")
 	contains(t, c.fails("restore", "store", target), "was never backed up", "--accept-data-loss")
 	c.ok("restore", "store", target, "--accept-data-loss")
 	c.wipe(c.Machines...)

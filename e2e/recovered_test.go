@@ -42,6 +42,6 @@ func TestMembersRefuseManagersFromBeforeARecovery(t *testing.T) {
 
 	c.ok("backup", "managers", "managers.zip", "--from", c.Managers[1].Address)
 	c.wipe(c.Managers...)
-	c.ok("restore", "managers", "managers.zip")
+	c.ok("restore", "managers", "managers.zip", "--keep-config")
 	awaitGreeting(t, node.Gateway, "one")
 }

@@ -80,7 +80,7 @@ func TestOlderManagersTakeNothingFromTheStore(t *testing.T) {
 	}
 
 	c.wipe(c.Managers...)
-	c.ok("restore", "managers", "managers.zip")
+	c.ok("restore", "managers", "managers.zip", "--keep-config")
 	c.awaitState(admin.ServerMember, spares...)
 	c.awaitState(admin.ServerSpare, replaced)
 	awaitGreeting(t, c.Machines[0].Gateway, "one")

@@ -11,7 +11,6 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/enrol"
 	"github.com/placewell/placewell/internal/manager/admin"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 	"github.com/placewell/placewell/internal/trial/local"
@@ -65,48 +64,28 @@ func TestEmptyManagersRefuseWhatAnyMemberKnowsToBeRevoked(t *testing.T) {
 	}
 }
 
-func TestNoMemberFollowsManagersThatARevokedAdminFounded(t *testing.T) {
-	t.Parallel()
-	for _, command := range []string{"bootstrap", "restore managers managers.zip"} {
-		t.Run(command, func(t *testing.T) {
-			t.Parallel()
-			c := startEmpty(t, local.Options{})
-			c.ok("backup", "managers", "managers.zip")
-			lost := operator{t, c.dir, c.revokedFile("admin", "certificate")}
-			members := append([]*local.Member{c.Machines[0]}, c.Shards[0]...)
-			for _, m := range members {
-				m.Kill()
-			}
-			c.wipe(c.Managers...)
-			lost.ok(strings.Fields(command)...)
-			for _, m := range members {
-				must.Pass(t, m.Start())
-			}
-			for _, m := range members {
-				must.Eventually(t, fmt.Sprint(m.Name, " refuses the managers"), func() bool { return strings.Contains(logOf(m), "has been revoked, and founded them") })
-			}
-
-			c.wipe(c.Managers...)
-			c.ok("restore", "managers", "managers.zip")
-			must.Eventually(t, "the members follow a valid admin's managers", func() bool {
-				now := c.status()
-				return now.machine(c.Machines[0].Name).State == "up" && now.Store.Problem() == ""
-			})
-		})
-	}
-}
-
 func TestManagersThatNoMemberHasReachedRefuseARevokedAdmin(t *testing.T) {
 	t.Parallel()
 	c := startEmpty(t, local.Options{})
+	c.ok("backup", "managers", "managers.zip")
 	lost := operator{t, c.dir, c.revokedFile("admin", "certificate")}
 	for _, m := range c.Members() {
 		m.Kill()
 	}
 	c.wipe(c.Managers...)
-	var wrong error
-	if _, _, err := lost.try("bootstrap"); err == nil {
-		wrong = errors.New("the revoked admin has founded a cluster")
+	c.ok("init", "other", "--managers", c.Managers[0].Address)
+	for _, command := range [][]string{{"bootstrap"}, {"restore", "managers", "managers.zip"}} {
+		contains(t, lost.fails(command...), "--signing-key")
+		contains(t, lost.fails(append(command, "--signing-key", "other/manager.json")...), "did not sign")
 	}
-	knownbug.Expect(t, "restored-managers-accept-revoked-credential", wrong)
+
+	// The managers check for themselves, whatever command is used.
+	file := must.Have(enrol.Load(lost.credential, pki.Admin))(t)
+	for _, key := range []*pki.Authority{nil, must.Get(pki.NewAuthority())} {
+		client := &admin.Client{Dialer: &rpc.Dialer{Credential: must.Get(file.Credential())}, Managers: file.Managers, SigningKey: key}
+		defer client.Close()
+		contains(t, fmt.Sprint(client.Bootstrap(t.Context())), "takes their signing key")
+		contains(t, fmt.Sprint(client.Restore(t.Context(), filepath.Join(c.dir, "managers.zip"), false)), "takes their signing key")
+	}
+	contains(t, c.ok("restore", "managers", "managers.zip"), "the managers are restored")
 }

@@ -98,7 +98,7 @@ func TestABackupUnderLoadKeepsKeysAndTablesInStep(t *testing.T) {
 
 	c.Machines[0].Kill()
 	c.wipe(slices.Concat(c.Managers, slices.Concat(c.Shards...))...)
-	c.ok("restore", "managers", "managers.zip", "--forget-shards")
+	c.ok("restore", "managers", "managers.zip", "--keep-config", "--forget-shards")
 	c.ok("shard", "add", addresses(c.Shards[0]...))
 	c.ok("restore", "store", "store.backup")
 	c.wipe(c.Machines...)

@@ -113,26 +113,8 @@ func replaceFile(path string, fill func(file *os.File, old fs.FileInfo) error) e
 }
 
 func restoreCommand() *cobra.Command {
-	managers := &cobra.Command{
-		Use: "managers FILE", Short: "Found the cluster again on empty managers, in place of bootstrap", Args: cobra.ExactArgs(1),
-	}
-	forgetStores := managers.Flags().Bool("forget-shards", false, "found another cluster with no shards, for a rehearsal or a store at other addresses")
-	takeOver := managers.Flags().Bool("take-over", false, "take the place, store and backup of the old managers, which are stopped for good; needed at new addresses")
-	managers.MarkFlagsMutuallyExclusive("forget-shards", "take-over")
 	restore := &cobra.Command{Use: "restore", Short: "Bring back the managers, the store or one table from a backup"}
-	restore.AddCommand(operate(managers, func(ctx context.Context, o operator) (err error) {
-		fmt.Fprintln(o.out, "a credential that was revoked after this file was written will work again, unless a store server or node remembers that")
-		fmt.Fprintln(o.out, "the settings go back to those in this file, so deploy again with --config if you have rotated a key since")
-		if *takeOver {
-			err = o.TakeOver(ctx, o.args[0])
-		} else {
-			err = o.Restore(ctx, o.args[0], *forgetStores)
-		}
-		if err != nil {
-			return err
-		}
-		return o.reportStore(ctx, "the managers are restored")
-	}), restoreStoreCommand(), restoreTableCommand())
+	restore.AddCommand(restoreManagersCommand(), restoreStoreCommand(), restoreTableCommand())
 	return restore
 }
 

@@ -23,7 +23,7 @@ func initCommand() *cobra.Command {
 		Short: "Make the credentials of a new cluster",
 		Long: `Make the credentials of a new cluster, in DIR:
 
-  manager.json  for each manager; it holds the key that signs certificates
+  manager.json  for each manager, and to found or restore them; it holds the key that signs certificates
   store.json    a join token for each store server
   node.json     a join token for each machine
   admin.json    for operators; whoever holds it can run code on the cluster
@@ -114,7 +114,7 @@ func credentialCommand() *cobra.Command {
 }
 
 func bootstrapCommand() *cobra.Command {
-	return operate(&cobra.Command{
+	return operateAsFounder(&cobra.Command{
 		Use:   "bootstrap",
 		Short: "Found the cluster, once, when all its managers run",
 		Args:  cobra.NoArgs,
@@ -133,6 +133,11 @@ func formerAuthority(path string) (*pki.Authority, error) {
 	if path == "" {
 		return nil, nil
 	}
+	return loadAuthority(path)
+}
+
+// loadAuthority reads the signing key from a manager's file.
+func loadAuthority(path string) (*pki.Authority, error) {
 	file, err := enrol.Load(path, pki.Manager)
 	if err != nil {
 		return nil, err

@@ -202,5 +202,5 @@ func (r *rig) restoreManagers(flags ...string) error {
 	r.endRelease()
 	r.destroy(r.Managers...)
 	r.boot(r.Managers...)
-	return r.try(append([]string{"restore", "managers", r.file("managers.zip")}, flags...)...)
+	return r.try(append([]string{"restore", "managers", r.file("managers.zip"), "--keep-config"}, flags...)...)
 }

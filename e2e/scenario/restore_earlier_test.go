@@ -151,7 +151,7 @@ func TestUpgradeOpensABackupFromInsideAWindow(t *testing.T) {
 		}
 		r.install(today(), "placewell")
 		r.empty(slices.Concat(r.Managers, r.Shards[0])...)
-		r.ok("restore", "managers", r.file("managers"), "--forget-shards")
+		r.ok("restore", "managers", r.file("managers"), "--keep-config", "--forget-shards")
 		r.ok("shard", "add", addressesOf(r.Shards[0]))
 		must.Pass(r.t, r.restore("store", "store"))
 		r.start(r.Machines...)

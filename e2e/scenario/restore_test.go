@@ -102,7 +102,7 @@ func (r *rig) restore(what, name string) error {
 // restoreManagers returns once the restored build serves.
 func (r *rig) restoreManagers(name string, flags ...string) {
 	r.empty(r.Managers...)
-	r.ok(append([]string{"restore", "managers", r.file(name)}, flags...)...)
+	r.ok(append([]string{"restore", "managers", r.file(name), "--keep-config"}, flags...)...)
 	r.awaitRollout()
 }
 
@@ -221,7 +221,7 @@ func TestBackupsFromEitherSideOfASweep(t *testing.T) {
 		m.Kill()
 	}
 	r.empty(slices.Concat(r.Managers, r.Shards[0])...)
-	r.ok("restore", "managers", r.file("managers"), "--forget-shards")
+	r.ok("restore", "managers", r.file("managers"), "--keep-config", "--forget-shards")
 	r.ok("shard", "add", addressesOf(r.Shards[0]))
 	must.Pass(t, r.restore("store", "store"))
 	r.start(r.Machines...)

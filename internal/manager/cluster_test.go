@@ -57,7 +57,7 @@ func newCluster(t *testing.T, managers int, length time.Duration) *cluster {
 	for range managers {
 		c.addresses = append(c.addresses, c.freeAddress())
 	}
-	c.Client = &admin.Client{Dialer: c.dialer(pki.Admin), Managers: c.addresses}
+	c.Client = &admin.Client{Dialer: c.dialer(pki.Admin), Managers: c.addresses, SigningKey: c.authority}
 	t.Cleanup(c.Close)
 	return c
 }

@@ -26,9 +26,8 @@ func (r *leaderState) loadDescent(log replica.Getter) error {
 	lineage, err1 := lineageKey.Get(log)
 	heir, err2 := records.Heir.Get(log)
 	recovery, err3 := recoveryKey.Get(log)
-	founder, err4 := founderKey.Get(log)
-	r.descent = pki.Cluster{Founder: founder, Lineage: cmp.Or(lineage, firstLineage), Heir: heir, Recovery: recovery}
-	return errors.Join(err1, err2, err3, err4)
+	r.descent = pki.Cluster{Lineage: cmp.Or(lineage, firstLineage), Heir: heir, Recovery: recovery}
+	return errors.Join(err1, err2, err3)
 }
 
 // Cluster implements pki.Membership. A manager that has a seat is in the cluster of its log, whoever polls it.

@@ -31,11 +31,11 @@ import (
 
 // What the log holds.
 const (
-	rolloutsKey = records.Key[*rollout.State]("rollouts")
+	rolloutsKey = admin.RolloutsKey
 	controlsKey = records.Key[admin.Controls]("controls")
 	// releaseKeys is numbered by a build's origin, planKeys by version, and
 	// holderKeys, which gives machines' names, by incarnation.
-	releaseKeys = records.Family[*control.Release]("release")
+	releaseKeys = admin.ReleaseKeys
 	planKeys    = records.Family[*planner.State]("plan")
 	holderKeys  = records.Family[string]("holder")
 )

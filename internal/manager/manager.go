@@ -122,7 +122,7 @@ func Run(ctx context.Context, config Config) error {
 	opened := make(chan struct{})
 	m.group, err = replica.Open(replica.Config{
 		Dir: filepath.Join(m.Dir, LogDir), Address: m.Address, Members: m.Managers,
-		Role: pki.Manager, Dialer: m.Dialer, Server: server, Logger: m.Logger, LogBytes: logBytes, Found: nameFounder,
+		Role: pki.Manager, Dialer: m.Dialer, Server: server, Logger: m.Logger, LogBytes: logBytes, Found: m.checkFounder,
 		CatchUp: func(ctx context.Context, others []string) error {
 			<-opened
 			return m.catchUp(ctx, others)

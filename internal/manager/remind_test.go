@@ -135,7 +135,7 @@ func TestARestoreUnderNewCredentialsRevokesNoneOfThem(t *testing.T) {
 		must(c.Revoke(t.Context(), pki.Named(pki.Node, "test")))(t)
 		restore := c.backUp()
 		c.authority = must(pki.NewAuthority())(t)
-		c.nodeDialer, c.Client = c.dialer(pki.Node), &admin.Client{Dialer: c.dialer(pki.Admin), Managers: c.addresses}
+		c.nodeDialer, c.Client = c.dialer(pki.Node), &admin.Client{Dialer: c.dialer(pki.Admin), Managers: c.addresses, SigningKey: c.authority}
 		t.Cleanup(c.Close)
 		restore(false)
 		c.remind(control.Memory{})

@@ -52,7 +52,9 @@ func TestAnUpgradeSealsWhatThePreviousReleaseQuoted(t *testing.T) {
 		c.startManager(address)
 		dropped := rollout.Rollout{Version: 1, Phase: rollout.Dropped, Reason: "it did not start: hunter2"}
 		c.ok(group.Restore(t.Context(), state, must(records.Command(records.Previous,
+			records.FoundingProof.Set(c.authority.FoundingProof(group.Dialer.Credential.Identity())),
 			records.Key[bool]("upgraded to v0.8.0").Delete(),
+			records.Key[bool]("upgraded to v0.9.0").Delete(),
 			records.Key[*rollout.State]("rollouts").Set(&rollout.State{Lease: shortLease, Last: 1, Rollouts: []rollout.Rollout{dropped}}),
 			records.Family[*planner.State]("plan").Key(1).Set(&planner.State{Modules: []planner.ModuleState{{Crashed: "it crashed (panic: hunter2)"}}}),
 			records.Key[uint64]("latest audit").Set(1),

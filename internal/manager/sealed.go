@@ -17,9 +17,7 @@ import (
 // storeRelease returns the write that logs a build's release.
 func (r *leaderState) storeRelease(origin control.Version, release *control.Release) records.Write {
 	stored := *release
-	if len(stored.Config) > 0 && !admin.IsSealed(stored.Config) {
-		stored.Config = append([]byte(admin.SealedPrefix), r.Authority.Seal(stored.Config)...)
-	}
+	stored.Config = admin.SealSettings(stored.Config, r.Authority)
 	return releaseKeys.Key(origin).Set(&stored)
 }
 

@@ -157,6 +157,11 @@ func Bootstrap(ctx context.Context, dialer *rpc.Dialer, role pki.Role, members [
 	return Operator{dialer, role, members}.found(ctx, founding{}, nil, true)
 }
 
+// Found is Bootstrap, with a command that is applied before any other.
+func (o Operator) Found(ctx context.Context, first []byte) error {
+	return o.found(ctx, founding{First: first}, nil, true)
+}
+
 // Restore founds a group, like Bootstrap, with the state in a backup. If first
 // is not nil, it is applied as a command before any other.
 func (o Operator) Restore(ctx context.Context, backup io.Reader, first []byte) error {

@@ -30,14 +30,22 @@ They took any admin's certificate, so a revoked admin could `bootstrap` or resto
   may be a rehearsal's. The manager that founds a group also logs who told it to, and no member changes to a cluster whose founder it knows to be revoked. That holds however late the member returns.
 - **Cost:** An operator who restores with a revoked credential by mistake must do it again.
 - **Tests:** `TestEmptyManagersRefuseWhatAnyMemberKnowsToBeRevoked` and `TestNoMemberFollowsManagersThatARevokedAdminFounded`.
-- **What cannot be told apart:** No member has reached the empty managers. In one history the cluster is new and the admin valid. In the other the members are away and the admin
-  was revoked. So that admin can still found a cluster of its own on them, and read the settings of a backup that it holds. Asking for `manager.json` at each `bootstrap` would
-  tell the two apart, but would put the signing key on operators' hosts, and break every documented procedure.
-  `TestManagersThatNoMemberHasReachedRefuseARevokedAdmin` shows this, as an expected failure.
+- **What was left:** No member has reached the empty managers. In one history the cluster is new and the admin valid. In the other the members are away and the admin
+  was revoked. So that admin could still found a cluster of its own on them, and read the settings of a backup that it held.
+
+## Founding takes the signing key
+
+- **Fix:** `bootstrap` and `restore managers` send an HMAC of the admin's serial number under the signing key, in the group's first command. The founding manager checks it and
+  leaves it out of the log. The signing key is the one credential that is never revoked, so the two histories no longer need telling apart.
+- **Wrong guess:** We had held that this would put the key on operators' hosts and break every documented procedure. But `init` writes it beside admin.json, and the manual already said to keep a copy for
+  restores. The command looks for it there, so the documented commands are as they were.
+- **Other option:** The command could issue itself a manager's certificate, and the managers could let only that role found. That needs no new proof, but the audit log would lose the admin's name.
+- **Deleted:** The founder's name in the log, and the members' refusal of a cluster whose founder is revoked. The members' lists for empty managers stay, since they also refuse revoked tokens just after an honest `bootstrap`.
+- **Test:** `TestManagersThatNoMemberHasReachedRefuseARevokedAdmin`, which was an expected failure. It replaces `TestNoMemberFollowsManagersThatARevokedAdminFounded`, whose first step is now refused, and covers both of that test's commands.
 
 ## Followers
 
 A model testing credentials found that only the leader refused other operators, so `backup managers --from FOLLOWER` gave a revoked admin the whole state.
 A follower now reads the restorer from its own copy of the log. `TestRestoredManagersThatDoNotLeadTrustNobodyEither` was seen to fail without that.
 
-The tests of the last three sections failed before their fixes, and passed 20 times under load.
+The tests of the store tokens, the empty managers and the followers failed before their fixes, and passed 20 times under load.

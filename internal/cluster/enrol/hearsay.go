@@ -54,7 +54,7 @@ func Warn(ctx context.Context, dialer *rpc.Dialer, address string) error {
 		return nil
 	}
 	_, err := callOnce(ctx, dialer, address, hearsayService, opWarn, revoked)
-	if _, declined := errors.AsType[*rpc.Error](err); declined { // It has a cluster, or runs v0.7.0.
+	if _, declined := errors.AsType[*rpc.Error](err); declined { // It has a cluster.
 		return nil
 	}
 	return err

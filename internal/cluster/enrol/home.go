@@ -61,8 +61,6 @@ type Home struct {
 	Save func(Tie) error
 
 	opened time.Time
-	// credential has what the member knows to be revoked. An operator's command has none.
-	credential *pki.Credential
 
 	mu          sync.Mutex
 	tie, saved  Tie
@@ -78,7 +76,7 @@ func HomeOf(credential *pki.Credential) *Home {
 
 // OpenHome keeps the member's credential to the cluster that its directory names.
 func (m Member) OpenHome(credential *pki.Credential) error {
-	h := &Home{Listed: m.listed, Known: m.Managers, opened: time.Now(), credential: credential, Path: filepath.Join(m.Dir, "cluster")}
+	h := &Home{Listed: m.listed, Known: m.Managers, opened: time.Now(), Path: filepath.Join(m.Dir, "cluster")}
 	h.Save = func(tie Tie) error {
 		text, err := json.Marshal(tie)
 		if err != nil {
@@ -153,10 +151,6 @@ func (h *Home) hear(theirs pki.Cluster) error {
 	if h.tie.ID == 0 && theirs.ID != 0 && !h.knows(theirs) {
 		return fmt.Errorf("the server's credential file lists none of the managers %s, so it takes them for %w", strings.Join(theirs.Managers, ","), ErrOtherCluster)
 	}
-	// Only a leader names the founder. An empty manager must answer before there is one, and has checked the founder itself.
-	if h.tie.ID != 0 && theirs.ID != 0 && theirs.ID != h.tie.ID && theirs.Lineage == 0 && h.revoked() != nil && h.credential.Identity().Role != pki.Manager {
-		return RefuseCaller(h.tie.Cluster)
-	}
 	if err := h.check(theirs); err != nil {
 		h.challengers = union(h.challengers, theirs.ID)
 		return err
@@ -222,10 +216,6 @@ func (h *Home) check(theirs pki.Cluster) error {
 	if theirs.ID == 0 || own.ID == 0 || theirs.ID == own.ID {
 		return nil
 	}
-	if err := h.revoked().Check(theirs.Founder); err != nil { // It is not wrapped, since that would mean that this member is revoked.
-		return fmt.Errorf("the managers %s count as %w, since %s, and founded them; empty them and restore them with a valid credential",
-			strings.Join(theirs.Managers, ","), ErrOtherCluster, err.Error())
-	}
 	related := theirs.Lineage == own.Lineage || slices.Contains(own.Forebears, theirs.Lineage)
 	successor := theirs.Heir && related && !slices.Contains(own.Rivals, theirs.ID) && time.Since(h.heard) > silentAfter
 	if HasMostOf(theirs.Managers, own.Managers) || successor || correctedFor(theirs.Managers, own.Listed, h.Listed()) {
@@ -236,19 +226,12 @@ func (h *Home) check(theirs pki.Cluster) error {
 		strings.Join(theirs.Managers, ","), ErrOtherCluster, strings.Join(own.Managers, ","), h.Path)
 }
 
-func (h *Home) revoked() *pki.Revocations {
-	if h.credential == nil {
-		return nil
-	}
-	return h.credential.Revocations()
-}
-
 func (h *Home) join(theirs pki.Cluster) {
 	if theirs.ID == 0 {
 		return
 	}
 	next := Tie{Cluster: theirs, Listed: h.Listed(), Rivals: h.tie.Rivals, Forebears: h.tie.Forebears}
-	next.Spares, next.Founder = nil, pki.Identity{}
+	next.Spares = nil
 	if theirs.ID == h.tie.ID {
 		if theirs.Lineage == 0 {
 			next.Cluster = h.tie.Cluster

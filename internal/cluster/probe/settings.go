@@ -42,13 +42,13 @@ func Serve(server *rpc.Server, blobs *blob.Store, dialer *rpc.Dialer) {
 		if err != nil {
 			return none, err
 		}
-		return none, show(ctx, binary, q.Settings)
+		return none, CheckSettings(ctx, binary, q.Settings)
 	})
 	server.Handle(service, []pki.Role{pki.Manager}, mux.Accept)
 }
 
-// show runs a binary with a file of settings, and returns why it did not accept them.
-func show(ctx context.Context, binary string, text []byte) error {
+// CheckSettings runs a binary with a file of settings, and returns why it did not accept them.
+func CheckSettings(ctx context.Context, binary string, text []byte) error {
 	scratch, err := os.MkdirTemp("", "placewell-probe-")
 	if err != nil {
 		return err

@@ -138,20 +138,20 @@ func addFile(archive *zip.Writer, name, path string) error {
 // path. Every old manager must be stopped for good. The build that served is
 // deployed again, with a version above any made before or since the backup. With forgetStores
 // it is another cluster, which has none of the old one's servers and may run beside it.
-// Otherwise the new managers must have most of the old ones' addresses.
-func (c *Client) Restore(ctx context.Context, path string, forgetStores bool) error {
+// Otherwise the new managers must have most of the old ones' addresses. The changes are made to the backup's state.
+func (c *Client) Restore(ctx context.Context, path string, forgetStores bool, changes ...records.Write) error {
 	if forgetStores {
-		return c.restore(ctx, path, beside)
+		return c.restore(ctx, path, beside, changes)
 	}
-	return c.restore(ctx, path, inPlace)
+	return c.restore(ctx, path, inPlace, changes)
 }
 
 // TakeOver is Restore for managers at any addresses, which get the old cluster's members, store and continuous backup.
-func (c *Client) TakeOver(ctx context.Context, path string) error {
-	return c.restore(ctx, path, asHeir)
+func (c *Client) TakeOver(ctx context.Context, path string, changes ...records.Write) error {
+	return c.restore(ctx, path, asHeir, changes)
 }
 
-func (c *Client) restore(ctx context.Context, path string, as standing) error {
+func (c *Client) restore(ctx context.Context, path string, as standing, changes []records.Write) error {
 	archive, err := zip.OpenReader(path)
 	if err != nil {
 		return fmt.Errorf("%s is %w: %w", path, ErrBadBackup, err)
@@ -178,8 +178,8 @@ func (c *Client) restore(ctx context.Context, path string, as standing) error {
 	if err != nil {
 		return err
 	}
-	first, err := records.Command(records.Original,
-		records.Restorer.Set(c.Dialer.Credential.Identity().Serial), records.Restored.Set(&records.Restore{ForgetStores: as == beside}), records.Heir.Set(as == asHeir))
+	first, err := c.firstCommand(append(changes,
+		records.Restorer.Set(c.Dialer.Credential.Identity().Serial), records.Restored.Set(&records.Restore{ForgetStores: as == beside}), records.Heir.Set(as == asHeir))...)
 	if err != nil {
 		return err
 	}

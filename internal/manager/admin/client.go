@@ -32,6 +32,8 @@ type Client struct {
 	// Dialer holds an admin credential.
 	Dialer   *rpc.Dialer
 	Managers []string
+	// SigningKey is needed only to found or restore the managers.
+	SigningKey *pki.Authority
 	// Remembered may be later than Managers. Only a bootstrap or a restore ignores it.
 	Remembered Addresses
 	// Patience replaces DefaultPatience.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/pki"
@@ -25,7 +26,19 @@ func (c *Client) Bootstrap(ctx context.Context) error {
 	if err := c.checkZones(ctx, c.Managers[0], Proposal{Managers: true, Members: c.Managers}); err != nil {
 		return err
 	}
-	return replica.Bootstrap(ctx, c.Dialer, pki.Manager, c.Managers)
+	first, err := c.firstCommand()
+	if err != nil {
+		return err
+	}
+	return c.group(pki.Manager, c.Managers).Found(ctx, first)
+}
+
+// firstCommand returns the command that founds the managers' log with some writes.
+func (c *Client) firstCommand(writes ...records.Write) ([]byte, error) {
+	if c.SigningKey != nil { // The managers refuse a command that has no proof.
+		writes = append(writes, records.FoundingProof.Set(c.SigningKey.FoundingProof(c.Dialer.Credential.Identity())))
+	}
+	return records.Command(records.Original, writes...)
 }
 
 // Replicas asks each manager for its own state. It needs no leader.

@@ -10,6 +10,9 @@ const Heir = Key[bool]("heir")
 // Restorer is set by that command too, to the serial number of the operator's certificate. It is deleted once the managers have learnt the later revocations.
 const Restorer = Key[string]("restorer")
 
+// FoundingProof is set in the command with which an operator founds or restores the managers. It is checked, and never logged.
+const FoundingProof = Key[[]byte]("founding proof")
+
 // Restore describes a restore from a backup.
 type Restore struct {
 	// ForgetStores drops the shard map, because the shards were lost too.

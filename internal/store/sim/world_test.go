@@ -118,7 +118,7 @@ func (w *world) note(format string, args ...any) {
 
 // operator returns a client for one command, as each run of the program has.
 func (w *world) operator() *admin.Client {
-	client := &admin.Client{Dialer: w.adminDialer, Managers: addresses(w.managers)}
+	client := &admin.Client{Dialer: w.adminDialer, Managers: addresses(w.managers), SigningKey: w.authority}
 	w.Cleanup(client.Close)
 	return client
 }

@@ -17,8 +17,6 @@ type Cluster struct {
 	Heir bool `cbor:",omitempty" json:"heir,omitempty"`
 	// Recovery is the last that the leader's log has.
 	Recovery Recovery `cbor:",omitzero" json:"recovery,omitzero"`
-	// Founder is the admin who founded the group, if its managers then ran v0.8.0 or later.
-	Founder Identity `cbor:",omitzero" json:"-"`
 	// Managers lists the members of the group, and Spares the spare managers.
 	Managers []string `cbor:",omitempty" json:"managers"`
 	Spares   []string `cbor:",omitempty" json:"-"`

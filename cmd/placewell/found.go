@@ -1,0 +1,104 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/probe"
+	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/manager/records"
+)
+
+// operateAsFounder is operate for a command that founds the managers' group, which takes the signing key.
+func operateAsFounder(cmd *cobra.Command, run func(context.Context, operator) error) *cobra.Command {
+	named := cmd.Flags().String("signing-key", "", "a manager's credential `file` (default: manager.json beside the operator's credential)")
+	return operate(cmd, func(ctx context.Context, o operator) (err error) {
+		path := *named
+		if path == "" {
+			credential := must.Get(chooseCredential(cmd.Flag("credential").Value.String())) // operate has read it.
+			path = filepath.Join(filepath.Dir(credential), "manager.json")
+		}
+		if o.SigningKey, err = loadAuthority(path); err != nil {
+			return fmt.Errorf("this command takes the managers' signing key, so name their manager.json with --signing-key: %w", err)
+		}
+		if !o.SigningKey.Issued(o.Dialer.Credential) {
+			return fmt.Errorf("%s did not sign the operator's credential; name the managers' own manager.json with --signing-key", path)
+		}
+		return run(ctx, o)
+	})
+}
+
+func restoreManagersCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "managers FILE", Short: "Found the cluster again on empty managers, in place of bootstrap", Args: cobra.ExactArgs(1)}
+	forgetStores := cmd.Flags().Bool("forget-shards", false, "found another cluster with no shards, for a rehearsal or a store at other addresses")
+	takeOver := cmd.Flags().Bool("take-over", false, "take the place, store and backup of the old managers, which are stopped for good; needed at new addresses")
+	config := cmd.Flags().String("config", "", "the `file` of settings with which the backup's build is deployed again")
+	keepConfig := cmd.Flags().Bool("keep-config", false, "deploy it with the backup's settings, and so with any secret that has been changed since")
+	cmd.MarkFlagsMutuallyExclusive("forget-shards", "take-over")
+	cmd.MarkFlagsMutuallyExclusive("config", "keep-config")
+	return operateAsFounder(cmd, func(ctx context.Context, o operator) error {
+		changes, err := o.restoredSettings(ctx, *config, *keepConfig)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintln(o.out, "a credential that was revoked after this file was written will work again, unless a store server or node remembers that")
+		if *takeOver {
+			err = o.TakeOver(ctx, o.args[0], changes...)
+		} else {
+			err = o.Restore(ctx, o.args[0], *forgetStores, changes...)
+		}
+		if err != nil {
+			return err
+		}
+		return o.reportStore(ctx, "the managers are restored")
+	})
+}
+
+// restoredSettings returns the changes that give the backup's build the settings in file. The backup's own may
+// hold a secret that has been replaced since, so they are used only if the operator says to keep them.
+func (o operator) restoredSettings(ctx context.Context, file string, keep bool) ([]records.Write, error) {
+	build, err := admin.ReadBackedUpBuild(o.args[0])
+	switch {
+	case err != nil:
+		return nil, err
+	case file == "" && build.HasSettings() && !keep:
+		return nil, errors.New("the backup's build has settings, and a secret in them may have been changed since; " +
+			"give the present ones with --config FILE, or use the backup's with --keep-config")
+	case file == "":
+		return nil, nil
+	case !build.Served():
+		return nil, errors.New("no build served when the backup was taken, so leave out --config, and deploy afterwards")
+	}
+	chosen, err := chooseSettings(file, false, admin.Settings{})
+	if err != nil {
+		return nil, err
+	}
+	binary, err := build.Binary()
+	if err == nil {
+		err = checkSettings(ctx, binary, chosen.text)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the backup's build, with %s: %w", file, err)
+	}
+	return []records.Write{build.WithSettings(chosen.text, o.SigningKey)}, nil
+}
+
+// checkSettings runs a binary, and returns why it does not accept some settings.
+func checkSettings(ctx context.Context, binary, text []byte) error {
+	scratch, err := os.MkdirTemp("", "placewell-restore-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(scratch)
+	path := filepath.Join(scratch, "program")
+	if err := os.WriteFile(path, binary, 0o700); err != nil {
+		return err
+	}
+	return probe.CheckSettings(ctx, path, text)
+}
