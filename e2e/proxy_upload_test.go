@@ -1,40 +1,61 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
 	"io"
+	"log"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
 
+	pw "github.com/placewell/placewell"
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/testing/knownbug"
+	"github.com/placewell/placewell/placewelltest"
 )
 
-// dyingInMidUpload is a gateway that breaks the first of the requests for /die that it counts.
-func dyingInMidUpload(t *testing.T) (url string, runs *atomic.Int32) {
+// dyingUnderAHandler is a real gateway. The connection to it breaks once the first of the requests for /die that it counts is running.
+func dyingUnderAHandler(t *testing.T) (gateway string, runs *atomic.Int32) {
 	runs = new(atomic.Int32)
-	gateway := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+	var carrier atomic.Pointer[net.Conn]
+	serve := func(_ *struct{}, _ http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/die" && runs.Add(1) == 1 {
 			_, _ = io.CopyN(io.Discard, r.Body, 1<<20) // The request breaks in any case.
-			panic(http.ErrAbortHandler)
+			(*carrier.Load()).Close()
 		}
 		_, _ = io.Copy(io.Discard, r.Body) // The client notices an error.
+	}
+	module := pw.Define("front", pw.New[struct{}], pw.Route("/", serve))
+	program := placewelltest.Start(t, placewelltest.Together, placewelltest.Config{Modules: []pw.Module{module}})
+	pass := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(program.URL)))
+	pass.ErrorLog = log.New(io.Discard, "", 0)
+	type connKey struct{}
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if conn := r.Context().Value(connKey{}).(net.Conn); r.URL.Path == "/die" {
+			carrier.Store(&conn)
+		}
+		pass.ServeHTTP(w, r)
 	}))
-	t.Cleanup(gateway.Close)
-	return gateway.URL, runs
+	server.Config.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		return context.WithValue(ctx, connKey{}, conn)
+	}
+	server.Start()
+	t.Cleanup(server.Close)
+	return server.URL, runs
 }
 
-// HAProxy leaves about half of such uploads without an answer.
+// HAProxy leaves about half of the uploads that break without an answer, and curl sends those again.
 func TestAGatewaysDeathInMidUploadRunsNothingTwice(t *testing.T) {
 	t.Parallel()
 	needProxies(t)
-	gateway, runs := dyingInMidUpload(t)
+	gateway, runs := dyingUnderAHandler(t)
 	file := filepath.Join(t.TempDir(), "upload")
 	must.Pass(t, os.WriteFile(file, make([]byte, 7<<20), 0o600))
 	for proxy, start := range proxies {
@@ -43,20 +64,11 @@ func TestAGatewaysDeathInMidUploadRunsNothingTwice(t *testing.T) {
 			return exec.Command(needProgram(t, "curl"), "-s", "--noproxy", "*", url,
 				"--next", "-sf", "--noproxy", "*", "-H", "Expect:", "-H", framing, "--data-binary", "@"+file, url+path).Run()
 		}
-		var wrong error
-		for i := 0; i < map[string]int{"nginx": 10, "haproxy": 1000}[proxy] && wrong == nil; i++ {
+		for i := range map[string]int{"nginx": 10, "haproxy": 200}[proxy] {
 			framing := []string{"Transfer-Encoding:", "Transfer-Encoding: chunked"}[i%2]
-			switch err, ran := upload("/die", framing), runs.Swap(0); {
-			case ran > 1:
-				wrong = fmt.Errorf("behind %s, an upload ran %d times", proxy, ran)
-			case ran == 0 || err == nil:
+			if err, ran := upload("/die", framing), runs.Swap(0); ran != 1 || err == nil {
 				t.Fatalf("behind %s, an upload ran %d times, and gave %v", proxy, ran, err)
 			}
-		}
-		if proxy == "haproxy" {
-			knownbug.Expect(t, "haproxy-has-client-repeat-upload", wrong)
-		} else {
-			must.Pass(t, wrong)
 		}
 	}
 }

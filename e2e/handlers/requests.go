@@ -42,6 +42,14 @@ func limited(w http.ResponseWriter, r *http.Request, note Note) {
 	http.Error(w, "too large", http.StatusRequestEntityTooLarge)
 }
 
+func echoInFullDuplex(w http.ResponseWriter, r *http.Request, note Note) {
+	w.Header().Set("Content-Type", "text/plain")
+	note(http.NewResponseController(w).EnableFullDuplex())
+	flush(w)
+	note(io.Copy(w, r.Body))
+}
+
+// A case whose handler must start before its body has arrived uses PUT, since a POST over HTTP/1 waits for its body.
 func requestCases() []Case {
 	expect := http.Header{"Expect": {"100-continue"}}
 	cases := []Case{
@@ -49,35 +57,32 @@ func requestCases() []Case {
 		{Name: "asks to close", Serve: describe, Header: http.Header{"Connection": {"close"}}, Only: http1},
 		{Name: "unusual method", Method: "PROPFIND", Serve: describe, Body: Text(10)},
 		{Name: "empty chunks", Serve: describe, Chunked: true, Only: http11},
-		{Name: "expects and is refused", Header: expect, Body: Text(Large), Only: framed, Unkeyed: true, Serve: answering(403, Text(10))},
-		{Name: "expects and is told", Header: expect, Body: Text(Large), Only: http11, Unkeyed: true,
+		{Name: "expects and is refused", Method: "PUT", Header: expect, Body: Text(Large), Only: framed, Unkeyed: true, Serve: answering(403, Text(10))},
+		{Name: "expects and is told", Method: "PUT", Header: expect, Body: Text(Large), Only: http11, Unkeyed: true,
 			Serve: func(w http.ResponseWriter, r *http.Request, note Note) {
 				w.WriteHeader(http.StatusContinue)
 				readAll(w, r, note)
 			}},
-		{Name: "read deadline", Body: Text(Large), Stall: true, Unkeyed: true, Serve: func(w http.ResponseWriter, r *http.Request, note Note) {
+		{Name: "read deadline", Method: "PUT", Body: Text(Large), Stall: true, Unkeyed: true, Serve: func(w http.ResponseWriter, r *http.Request, note Note) {
 			note(http.NewResponseController(w).SetReadDeadline(time.Now().Add(200 * time.Millisecond)))
 			_, err := io.Copy(io.Discard, r.Body)
 			note(errors.Is(err, os.ErrDeadlineExceeded), r.ProtoMajor == 2 || os.IsTimeout(err))
 			w.WriteHeader(http.StatusBadRequest)
 		}},
-		{Name: "cut short", Body: Text(Large), Stall: true, HalfClose: true, Only: http1, Unkeyed: true,
+		{Name: "cut short", Method: "PUT", Body: Text(Large), Stall: true, HalfClose: true, Only: http1, Unkeyed: true,
 			Serve: func(w http.ResponseWriter, r *http.Request, note Note) {
 				n, err := io.Copy(io.Discard, r.Body)
 				note(n, errors.Is(err, io.ErrUnexpectedEOF))
 				w.WriteHeader(http.StatusBadRequest)
 			}},
-		{Name: "echo in full duplex", Body: Text(Large), Serve: func(w http.ResponseWriter, r *http.Request, note Note) {
-			w.Header().Set("Content-Type", "text/plain")
-			note(http.NewResponseController(w).EnableFullDuplex())
-			flush(w)
-			note(io.Copy(w, r.Body))
-		}},
+		{Name: "echo in full duplex", Body: Text(Large), Serve: echoInFullDuplex},
+		{Name: "echo a PUT in full duplex", Method: "PUT", Body: Text(Large), Serve: echoInFullDuplex},
 	}
 	for _, size := range []int{1000, 40_000, Large, Huge} {
 		body := Text(size)
 		cases = append(cases,
 			Case{Name: fmt.Sprint("body ", size), Serve: describe, Body: body},
+			Case{Name: fmt.Sprint("PUT ", size), Method: "PUT", Serve: describe, Body: body},
 			Case{Name: fmt.Sprint("chunks ", size), Serve: describe, Body: body, Chunked: true, Trailer: http.Header{"Sum": {"1"}}, Only: framed},
 			Case{Name: fmt.Sprint("expects ", size), Serve: describe, Body: body, Header: expect},
 			Case{Name: fmt.Sprint("unread ", size), Serve: answering(200, Text(10)), Body: body},

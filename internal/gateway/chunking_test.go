@@ -40,7 +40,7 @@ func TestAChunkedResponseNeverSaysThatItsConnectionWillClose(t *testing.T) {
 	for name, length := range map[string]int{"reads": len(body), "leaves": 100 * len(body)} {
 		conn := must.Have(net.Dial("tcp", address))(t)
 		defer conn.Close()
-		go fmt.Fprintf(conn, "POST /app/%s/ HTTP/1.1\r\nHost: x\r\nContent-Length: %d\r\n\r\n%s", name, length, body)
+		go fmt.Fprintf(conn, "PUT /app/%s/ HTTP/1.1\r\nHost: x\r\nContent-Length: %d\r\n\r\n%s", name, length, body)
 		from := bufio.NewReader(conn)
 		response, err := http.ReadResponse(from, nil)
 		must.Pass(t, err)
@@ -60,7 +60,7 @@ func TestAStreamEndsItsConnectionIfTheHandlerNeverReadTheBody(t *testing.T) {
 	address, _ := newRig(t, func(w http.ResponseWriter, _ *http.Request) { w.(http.Flusher).Flush() }).listen(1)
 	conn := must.Have(net.Dial("tcp", address))(t)
 	defer conn.Close()
-	fmt.Fprint(conn, "POST /only HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: chunked\r\n\r\nno size\r\n", "POST /only HTTP/1.1\r\nHost: x\r\n\r\n")
+	fmt.Fprint(conn, "PUT /app/a/ HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: chunked\r\n\r\nno size\r\n", "POST /only HTTP/1.1\r\nHost: x\r\n\r\n")
 	from := bufio.NewReader(conn)
 	response, err := http.ReadResponse(from, nil)
 	must.Pass(t, err)

@@ -23,7 +23,7 @@ func TestASuccessLetsItsUploadEnd(t *testing.T) {
 			const pieces = 8
 			piece, sent := make([]byte, 1<<20), make(chan error, 1)
 			go func() {
-				_, err := fmt.Fprintf(near, "POST /only HTTP/1.1\r\nHost: h\r\nContent-Length: %d\r\n\r\n", pieces*len(piece))
+				_, err := fmt.Fprintf(near, "PUT /app/a/ HTTP/1.1\r\nHost: h\r\nContent-Length: %d\r\n\r\n", pieces*len(piece))
 				for i := 0; i < pieces && err == nil; i++ {
 					time.Sleep(100 * time.Millisecond)
 					_, err = near.Write(piece)
@@ -50,7 +50,7 @@ func TestAnErrorLetsAProxysUploadEnd(t *testing.T) {
 	conn := must.Have(net.Dial("tcp", address))(t)
 	defer conn.Close()
 	body := make([]byte, 32<<20) // more than the sockets hold
-	fmt.Fprintf(conn, "POST /only HTTP/1.1\r\nHost: h\r\nX-Forwarded-For: 192.0.2.1\r\nContent-Length: %d\r\n\r\n", len(body))
+	fmt.Fprintf(conn, "PUT /app/a/ HTTP/1.1\r\nHost: h\r\nX-Forwarded-For: 192.0.2.1\r\nContent-Length: %d\r\n\r\n", len(body))
 	must.Have(conn.Write(body))(t)
 	if line, err := bufio.NewReader(conn).ReadString('\n'); line != "HTTP/1.1 403 Forbidden\r\n" {
 		t.Errorf("it got %q, %v", line, err)

@@ -5,8 +5,8 @@
 //     small or it has an idempotency key (intake.go).
 //  2. It is pinned to the version that the node's rights allow, or held while a
 //     cut passes (admission.go).
-//  3. It is matched to a route of that version (version.go). If the route is
-//     overloaded, it is unpinned, waits its turn, and goes back to step 2 (waiting.go).
+//  3. It is matched to a route of that version (version.go). If its body must be whole and is still
+//     to come (spooling.go), or the route is overloaded (waiting.go), it is unpinned, waits, and goes back to step 2.
 //     If the machine is behind with its own packets, it is refused (handshakes.go, egress.go).
 //  4. Its key is claimed in the ledger (keyed.go), and it is relayed to a process (serve.go).
 //     The two mostly go side by side, and the process then waits for the claim (overlap.go).
@@ -22,6 +22,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -38,6 +39,7 @@ import (
 	"github.com/placewell/placewell/internal/gateway/express"
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/gateway/overload"
+	"github.com/placewell/placewell/internal/gateway/spool"
 	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/rpc"
@@ -50,6 +52,8 @@ type Config struct {
 	Retention ledger.Retention
 	// Proxies may report the address of a client.
 	Proxies Proxies
+	// SpoolDir is on the disk where large bodies wait until they are whole. The default is the temporary directory.
+	SpoolDir string
 	// MaxRequests limits one route's requests in the gateway, streams included; see withinQuota.
 	// As many again may wait for their turn. The default is 8,192 for each core, up to 65,536, if there are descriptors for them.
 	MaxRequests int
@@ -81,6 +85,7 @@ type Gateway struct {
 	stateOf   func(*net.TCPConn) (_ socketState, open bool)
 	readCores func() cores.Ticks
 	ledger    *ledger.Ledger
+	spool     *spool.Spool
 	// connections is nil unless the gateway is behind a lane.
 	connections express.Connections
 	// routeConns limits one route's running and waiting requests together, since each may hold a descriptor.
@@ -142,6 +147,8 @@ func New(config Config) *Gateway {
 	return &Gateway{
 		config: config, before: before, stateOf: stateOf, readCores: cores.Read, ledger: ledger.New(config.Store, config.Retention),
 		unserved: overload.Shut(), routeConns: routeConns,
+		// The files are fewer than what one route's connections leave of the descriptors.
+		spool:    &spool.Spool{Dir: cmp.Or(config.SpoolDir, os.TempDir()), MaxFiles: express.MaxConns() / 6, Measure: spool.Measure},
 		versions: map[control.Version]*version{},
 		plain:    lifetime.SlowList{Delay: disconnectGrace}, keyed: lifetime.SlowList{Delay: slowKeyed},
 	}

@@ -3,7 +3,6 @@ package gateway
 import (
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"strings"
 	"time"
@@ -16,12 +15,12 @@ import (
 const (
 	maxHeader = 64 << 10
 	maxKey    = 255
-	// maxInlineBody is the largest body that travels with its request. Larger ones
-	// are streamed, unless there is a key: then the whole body must be seen first.
+	// maxInlineBody is the largest body that travels with its request, unless there is a key, for
+	// which the whole body must be seen first. Larger ones are streamed, from the client or from the spool.
 	maxInlineBody = 64 << 10
 	maxKeyedBody  = 8 << 20
 	// clientTimeout is how long a client has to send a head, to send a body that
-	// is not streamed, or to take a response that is not.
+	// is small or has a key, or to take a response that is not streamed.
 	clientTimeout = 30 * time.Second
 )
 
@@ -78,17 +77,24 @@ func (q *request) takeIn() (problem notice, ok bool) {
 	if q.key, err = ParseKey(q.header.Values("Idempotency-Key")); err != nil {
 		return rejection(http.StatusBadRequest, "bad Idempotency-Key: "+err.Error()), false
 	}
-	switch size := q.r.ContentLength; {
-	case size == 0 && len(q.r.Trailer) == 0:
-	case q.key == "" && (size < 0 || size > maxInlineBody || len(q.r.Trailer) > 0):
+	size := q.r.ContentLength
+	knownSmall := size >= 0 && size <= maxInlineBody && len(q.r.Trailer) == 0
+	switch {
+	case knownSmall && size == 0:
+	case q.key != "" && size > maxKeyedBody:
+		return errBodyTooLarge, false
+	case q.key != "" || knownSmall:
+		if problem, ok = q.readBody(maxKeyedBody); !ok {
+			return problem, false
+		}
+		return errBodyTooLarge, len(q.body.B) <= maxKeyedBody
+	case q.r.ProtoMajor == 1 && !isIdempotent(q.r.Method):
+		q.bodyAwaited = true
+	default:
 		q.bodyStreamed = true
 		if q.r.ProtoMajor == 2 && size != 0 {
 			return errOverloaded, q.holdWindow()
 		}
-	case size > maxKeyedBody:
-		return errBodyTooLarge, false
-	default:
-		return q.readBody()
 	}
 	return notice{}, true
 }
@@ -105,26 +111,22 @@ func (q *request) limitReading(d time.Duration) {
 	}
 }
 
-// readBody takes memory as the bytes come, not as the client promises them.
-func (q *request) readBody() (problem notice, ok bool) {
+// readBody reads the body to its end, or until it has more than limit. It takes memory as the bytes come, not as the client promises them.
+func (q *request) readBody(limit int) (problem notice, ok bool) {
 	q.body = buffer.Get(0)
-	for {
+	for !q.bodyEnded && len(q.body.B) <= limit {
 		q.body.B = buffer.Grow(q.body.B, 512)
 		b := q.body.B
-		n, err := q.r.Body.Read(b[len(b):cap(b)])
+		n, err := q.readPiece(b[len(b):cap(b)])
 		q.body.B = b[:len(b)+n]
 		switch q.holdBytes(len(q.body.B)); {
-		case len(q.body.B) > maxKeyedBody:
-			return errBodyTooLarge, false
 		case !q.bytesWithinQuota():
 			return errOverloaded, false
-		case err == io.EOF:
-			dropOwnHeaders(q.r.Trailer)
-			return notice{}, true
 		case err != nil:
-			return rejection(http.StatusBadRequest, "the request's body could not be read"), false
+			return errBodyNotWhole, false
 		}
 	}
+	return notice{}, true
 }
 
 func (q *request) bodyRead() []byte {

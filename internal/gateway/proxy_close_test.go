@@ -17,7 +17,7 @@ func TestAProxyIsToldThatAnUnreadBodyEndsItsConnection(t *testing.T) {
 	address, _ := r.listen(1)
 	conn := must.Have(net.Dial("tcp", address))(t)
 	defer conn.Close()
-	fmt.Fprint(conn, "POST /only HTTP/1.1\r\nHost: x\r\nX-Forwarded-For: 192.0.2.1\r\nContent-Length: 100000\r\n\r\nenough\n")
+	fmt.Fprint(conn, "PUT /app/a/ HTTP/1.1\r\nHost: x\r\nX-Forwarded-For: 192.0.2.1\r\nContent-Length: 100000\r\n\r\nenough\n")
 	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
 	must.Pass(t, err)
 	defer response.Body.Close()

@@ -11,6 +11,7 @@ import (
 	"github.com/placewell/placewell/internal/gateway/express"
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/gateway/overload"
+	"github.com/placewell/placewell/internal/gateway/spool"
 	"github.com/placewell/placewell/internal/transport/buffer"
 	"github.com/placewell/placewell/internal/transport/header"
 	"github.com/placewell/placewell/internal/transport/relay"
@@ -33,7 +34,8 @@ type request struct {
 
 	key     string
 	attempt *ledger.Attempt // once the key is claimed
-	body    *buffer.Buffer  // nil if there is none, or it is streamed
+	body    *buffer.Buffer  // nil if there is none, or it is streamed or spooled
+	spooled *spool.File     // nil unless the body is on disk
 	upload  *openUpload     // nil unless it is such a body
 
 	// These are set by enter. The last two are nil unless it found a route.
@@ -80,8 +82,9 @@ type request struct {
 	namesVersion  bool // the response does
 	outcome       outcomeName
 	dropsTrailers bool // its proxy does
-	bodyStreamed  bool
-	bodyEnded     bool // all of a streamed body has been read
+	bodyStreamed  bool // the client sends its body while the handler runs
+	bodyAwaited   bool // the body may be large, and must be whole before the handler starts
+	bodyEnded     bool // the client has sent all of its body
 	laterHop      bool // it follows a redirect under its key
 	continued     bool // the client has been sent 100 Continue
 	turnedAway    bool // its turn never came

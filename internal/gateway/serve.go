@@ -30,17 +30,22 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		q.local = addr.AddrPort()
 	}
 	q.serve()
-	if q.bodyStreamed && !q.bodyEnded && r.ProtoMajor == 1 && q.match.entry != nil && q.answerNeedsUpload() {
+	if (q.bodyStreamed || q.bodyAwaited) && !q.bodyEnded && r.ProtoMajor == 1 && q.answerNeedsUpload() {
 		(*client)(q).closeAfterResponse()
-		express.Linger(r, q.match.entry.Timeout)
+		patience := clientTimeout
+		if q.match.entry != nil {
+			patience = q.match.entry.Timeout
+		}
+		express.Linger(r, patience)
 	}
 	q.free()
 }
 
 // answerNeedsUpload reports whether the answer could be lost if the request's upload broke.
-// A browser then ignores a success and sends the request again, and HAProxy may drop any answer.
+// A browser then ignores the success of a streamed PUT, and HAProxy may drop any answer.
 func (q *request) answerNeedsUpload() bool {
-	return q.outcome == done && q.status < http.StatusBadRequest || q.gateway.config.Proxies.trusts(withoutPort(q.r.RemoteAddr))
+	succeeded := q.outcome == done && q.status < http.StatusBadRequest
+	return succeeded || q.gateway.config.Proxies.trusts(withoutPort(q.r.RemoteAddr))
 }
 
 // ServeExpress is ServeHTTP for a request in the lane.
@@ -76,6 +81,13 @@ func (q *request) serve() {
 		return
 	}
 	routed := q.route()
+	if q.bodyAwaited && q.match.entry != nil {
+		if problem, ok := q.awaitBody(); !ok {
+			q.tell(problem)
+			return
+		}
+		routed = q.route()
+	}
 	if !routed {
 		q.awaitRefusal()
 	} else if q.match.entry != nil && q.takeTurn() {
@@ -111,6 +123,9 @@ func (q *request) end() {
 	q.leave()
 	if q.body != nil {
 		q.body.Free()
+	}
+	if q.spooled != nil {
+		q.closeSpooled()
 	}
 	if q.match.entry == nil {
 		g.unrouted[q.outcome].Add(1)
@@ -176,7 +191,8 @@ func (q *request) forward(began time.Time) error {
 	if q.version.traced {
 		q.header = q.header.Set(relay.WaitedHeader, []string{time.Since(q.arrived).String()})
 	}
-	relayed := relay.Request{Version: q.version.number, Route: e.index, HTTP: q.r, Wildcards: e.wildcards, Body: q.bodyRead(), Streamed: q.bodyStreamed}
+	relayed := relay.Request{Version: q.version.number, Route: e.index, HTTP: q.r, Wildcards: e.wildcards, Body: q.bodyRead()}
+	relayed.Streamed = q.bodyStreamed || q.spooled != nil
 	relayed.ID, relayed.Token, relayed.StreamsEarly = q.id[0], q.attempt.Token(), q.shortOfRoom()
 	if e.Atomic {
 		relayed.Atomic, relayed.Transaction = true, q.gateway.ledger.AppendTransaction(make([]byte, 0, 64), q.attempt)

@@ -93,6 +93,9 @@ func (c *client) Interim(status int, header relay.Fields) error {
 
 func (c *client) Body() (io.Reader, func() http.Header) {
 	c.shared = true
+	if c.spooled != nil {
+		return c.spooled.Reader(), func() http.Header { return c.r.Trailer }
+	}
 	if c.r.ProtoMajor == 1 && c.header.Joined("Expect") != "" && c.stream == nil && !c.continued {
 		// net/http would send this from the goroutine that reads, in a race with other interim responses.
 		_ = c.Interim(http.StatusContinue, relay.Fields{})
@@ -243,6 +246,9 @@ func (c *client) Flush() error {
 func (c *client) StopReading() {
 	if c.stream != nil && c.stream.upgrade != nil {
 		_ = c.stream.upgrade.SetReadDeadline(time.Now())
+		return
+	}
+	if c.spooled != nil { // A file's reads end by themselves, and the connection is ready for its next request.
 		return
 	}
 	if c.r.ProtoMajor == 1 {

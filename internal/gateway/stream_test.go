@@ -92,7 +92,11 @@ func TestStreamsRunBothWaysAndBreakOffOnFailure(t *testing.T) {
 		eachProtocol(t, converse, func(t *testing.T, r *rig, url string, client *http.Client) {
 			from, to := io.Pipe()
 			defer to.Close()
-			header, body, _ := send(t, client, posting(url, from))
+			request := posting(url, from)
+			if client.Transport.(*http.Transport).Protocols.HTTP1() {
+				request.Method = http.MethodPut
+			}
+			header, body, _ := send(t, client, request)
 			for i := range 3 {
 				fmt.Fprintln(to, i)
 				if line, err := body.ReadString('\n'); line != fmt.Sprintln("heard", i) {
@@ -161,7 +165,7 @@ func TestABrokenUploadIsNotAWholeOne(t *testing.T) {
 	})
 	address, _ := r.listen(1)
 	conn := must.Get(net.Dial("tcp", address))
-	fmt.Fprint(conn, "POST /only HTTP/1.1\r\nHost: x\r\nContent-Length: 1000000\r\n\r\nhalf")
+	fmt.Fprint(conn, "PUT /app/a/ HTTP/1.1\r\nHost: x\r\nContent-Length: 1000000\r\n\r\nhalf")
 	<-reading
 	conn.Close()
 	if err := <-ended; err == nil || errors.Is(err, io.EOF) {
@@ -214,7 +218,7 @@ func TestTheUnreadRestOfABodyIsNotARequest(t *testing.T) {
 	address, _ := r.listen(1)
 	conn := must.Get(net.Dial("tcp", address))
 	defer conn.Close()
-	fmt.Fprint(conn, "POST /only HTTP/1.1\r\nHost: x\r\nContent-Length: 100000\r\n\r\nenough\n")
+	fmt.Fprint(conn, "PUT /app/a/ HTTP/1.1\r\nHost: x\r\nContent-Length: 100000\r\n\r\nenough\n")
 	from := bufio.NewReader(conn)
 	response, err := http.ReadResponse(from, nil)
 	if err != nil {

@@ -75,17 +75,23 @@ func (q *request) awaitTurn(timeout time.Duration) (waited bool) {
 		}
 		return false
 	}
-	drained := q.version != nil && g.unpin(q.version, began)
-	q.version = nil
-	g.mu.Unlock()
-	if drained {
-		g.config.Changed()
-	}
+	q.unpinAndUnlock(began)
 	for pause > 0 {
 		sleep.AtMost(q.contextFor(pause), pause, turn)
 		pause = q.review(began)
 	}
 	return true
+}
+
+// unpinAndUnlock gives up the request's version, if it has one, before a wait. It releases Gateway.mu, which the caller holds.
+func (q *request) unpinAndUnlock(now clock.Time) {
+	g := q.gateway
+	drained := q.version != nil && g.unpin(q.version, now)
+	q.version = nil
+	g.mu.Unlock()
+	if drained {
+		g.config.Changed()
+	}
 }
 
 // review returns how much longer to wait before the next, or 0 if the wait is over.

@@ -53,8 +53,8 @@ func (n *node) leave(clients *express.Server) {
 }
 
 // finishRequests shuts a server down, and reports whether all its connections ended.
-// It waits for each request for as long as its route allows, even if its client has
-// gone, since a retry may want the answer. Open-ended streams get only streamGrace.
+// It waits for each request for as long as its route allows, even if its client has gone, since a retry
+// may want the answer. A route allows its timeout for an upload, and again for the handler. Open-ended streams get only streamGrace.
 func finishRequests(shutdown func(context.Context) error, unfinished func() int64, longest func() time.Duration) bool {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
@@ -63,7 +63,7 @@ func finishRequests(shutdown func(context.Context) error, unfinished func() int6
 	if count := unfinished(); count > 0 {
 		slog.Info("waiting for the requests in flight", "requests", count, "longest_timeout", longest())
 	}
-	for began := time.Now(); unfinished() > 0 && time.Since(began) < longest()+overhead; {
+	for began := time.Now(); unfinished() > 0 && time.Since(began) < 2*longest()+overhead; {
 		time.Sleep(pollEvery)
 	}
 	select {

@@ -19,7 +19,8 @@ func TestALeavingNodeWaitsAsLongAsTheRoutesAllow(t *testing.T) {
 		"a request whose client has gone": {timeout, 0, timeout, true},
 		"an event stream":                 {0, never, streamGrace, false},
 		"a request beside a stream":       {timeout, never, timeout + streamGrace, false},
-		"a request that never ends":       {never, never, timeout + overhead + streamGrace, false},
+		"an upload, and then its handler": {2 * timeout, 2 * timeout, 2 * timeout, true},
+		"a request that never ends":       {never, never, 2*timeout + overhead + streamGrace, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			began := time.Now()

@@ -137,7 +137,7 @@ func Run(ctx context.Context, config Config) error {
 	defer n.store.Close()
 	n.gateway = gateway.New(gateway.Config{
 		Store: n.store, Failures: config.Logs.Failures, Retention: config.Retention, Notices: &n.notices, Changed: n.notify,
-		Throttle: config.Clients.throttle, Proxies: config.Proxies,
+		Throttle: config.Clients.throttle, Proxies: config.Proxies, SpoolDir: config.Member.Dir,
 	})
 	defer n.gateway.Close()
 	n.supervisor = supervisor.New(supervisor.Config{

@@ -1,10 +1,10 @@
-# Behind HAProxy, a node's death has clients repeat an upload (open)
+# Behind HAProxy, a node's death had clients repeat an upload
 
 - **Found by:** a model testing clients and connectors.
 - **How it showed:** A node died while it read a `POST` of 12 MB without a key. curl and Chromium sent it again by themselves, and about half were charged twice.
 - **Cause:** If a write to the server fails, HAProxy 2.6 closes the client's connection with no answer. The [second pass](haproxy-has-client-repeat-post.md) does not prevent that.
-- **What is safe:** An upload with a key, and a body with a declared length of up to 64 KiB, which the gateway has whole before anything runs.
-- **Test:** `TestAGatewaysDeathInMidUploadRunsNothingTwice`, as an expected failure behind HAProxy. It passes behind nginx.
+- **Fix:** [A POST over HTTP/1 starts only once its body is whole](../uploads-are-whole-first.md), so no write of HAProxy's can fail under a handler.
+- **Test:** `TestAGatewaysDeathInMidUploadRunsNothingTwice`, which fails without the fix.
 
 ## What failed
 

@@ -1,4 +1,4 @@
-# A stopping node has a browser repeat an upload
+# A stopping node had a browser repeat an upload
 
 **Found by** a model testing clients and proxies.
 
@@ -6,4 +6,6 @@
 
 **Cause.** `finishRequests` gives a lingering upload only the minute that streams have. By reading, an upload that outlasts its route's `Timeout` may repeat in the same way.
 
-**Open.** It has no fix, and no expected-failure test, for lack of time.
+**Fix.** [A POST over HTTP/1 starts only once its body is whole](../uploads-are-whole-first.md). An upload that is cut off has then run nothing, and one that is under way counts among the requests that a stopping node waits for.
+
+**Tests.** `TestOnlyAnIdempotentRequestStartsBeforeItsBodyIsWhole`, `TestAnUploadThatNeverEndsRunsNothingAndLeavesNothing`, `TestAnUploadHoldsNoVersionAndRunsOnTheNewest` and `TestALeavingNodeWaitsAsLongAsTheRoutesAllow`.

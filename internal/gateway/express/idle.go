@@ -124,10 +124,18 @@ func (s *Server) idlers(since time.Duration) (idlers []idler) {
 type Connections interface {
 	// Idle counts those that have had no request for half a second.
 	Idle() int
+	// CountDescriptors adds to the descriptors that requests hold beside their connections, which
+	// count against the same limit. It reports whether that limit is exceeded.
+	CountDescriptors(delta int) (exceeded bool)
 }
 
 // A Watcher is a Handler that is given its server's Connections, before any request.
 type Watcher interface{ WatchConnections(Connections) }
+
+// CountDescriptors implements Connections.
+func (s *Server) CountDescriptors(delta int) (exceeded bool) {
+	return int(s.open.Add(int64(delta))) > s.mostConns
+}
 
 // Idle implements Connections.
 func (s *Server) Idle() int {
