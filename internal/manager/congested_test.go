@@ -48,7 +48,7 @@ func congestibleCluster(t *testing.T, machines int) (*cluster, map[string]*conge
 		link.connect, dialer.Network = dialer.Network, link.dial
 		config := manager.Config{
 			Dir: t.TempDir(), Listener: link, Address: address, Managers: c.addresses,
-			Credential: dialer.Credential, Dialer: dialer, Lease: c.lease, Logger: c.logger(address),
+			Credential: dialer.Credential, Dialer: dialer, Authority: c.authority, Lease: c.lease, Logger: c.logger(address),
 		}
 		c.start(func(ctx context.Context) {
 			if err := manager.Run(ctx, config); err != nil {

@@ -46,7 +46,7 @@ const childEnv = "PLACEWELL_TEST_MANAGER"
 type child struct {
 	Dir, Address, Profile string
 	Managers              []string
-	Credential            []byte
+	Credential, Authority []byte
 	Packet                time.Duration
 	// A crowd has Puppets, which are numbered from First.
 	First, Puppets int
@@ -82,6 +82,10 @@ func runChild(text string) error {
 	if c.Puppets > 0 {
 		return runCrowd(c, credential)
 	}
+	authority, err := pki.DecodeAuthority(c.Authority)
+	if err != nil {
+		return err
+	}
 	listener, err := net.Listen("tcp", c.Address)
 	if err != nil {
 		return err
@@ -98,13 +102,13 @@ func runChild(text string) error {
 	}()
 	return manager.Run(ctx, manager.Config{
 		Dir: c.Dir, Listener: listener, Address: c.Address, Managers: c.Managers,
-		Credential: credential, Dialer: dialer,
+		Credential: credential, Dialer: dialer, Authority: authority,
 	})
 }
 
 // spawnManager starts a manager as a process with two cores.
 func (c *cluster) spawnManager(address string) *os.Process {
-	config := child{Dir: c.TempDir(), Address: address, Managers: c.addresses, Credential: c.dialer(pki.Manager).Credential.Encode()}
+	config := child{Dir: c.TempDir(), Address: address, Managers: c.addresses, Credential: c.dialer(pki.Manager).Credential.Encode(), Authority: c.authority.Encode()}
 	config.Packet = *fleetPacket
 	process, _, _ := c.spawn(config)
 	return process

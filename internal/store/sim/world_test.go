@@ -192,7 +192,7 @@ func (w *world) start(s *server) {
 		var err error
 		if s.role == pki.Manager {
 			err = manager.Run(h.Alive, manager.Config{
-				Dir: dir, Listener: h, Address: h.Address, Managers: members, Credential: dialer.Credential, Dialer: dialer, Logger: logger,
+				Dir: dir, Listener: h, Address: h.Address, Managers: members, Credential: dialer.Credential, Authority: w.authority, Dialer: dialer, Logger: logger,
 			})
 		} else {
 			err = store.Run(h.Alive, store.Config{
