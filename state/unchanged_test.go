@@ -76,12 +76,15 @@ func (p *portCode) UnmarshalBinary(text []byte) error {
 
 var respellsPorts bool
 
-func TestAnUpdateThatChangesNothingStoresANewSpelling(t *testing.T) {
-	ports := statetest.NewTable[portCode]("ports")
-	ctx := statetest.NewStore(t).Deploy(ports).Context()
-	must.Pass(t, ports.Put(ctx, "k", portCode{"lis"}))
-	respellsPorts = true
-	must.Have(ports.Update(ctx, "k", func(*portCode, bool) error { return nil }))(t)
-	respellsPorts = false
-	expect(ctx, t, ports, portCode{"LIS"})
+// Without the option, nothing tells a new spelling from a default for a name that the build lacks.
+func TestAnUpdateThatChangesNothingStoresANewSpellingOfTrustedMethods(t *testing.T) {
+	for want, options := range map[portCode][]state.Option{{"lis"}: nil, {"LIS"}: {state.TrustMethods()}} {
+		ports := statetest.NewTable[portCode]("ports", options...)
+		ctx := statetest.NewStore(t).Deploy(ports).Context()
+		must.Pass(t, ports.Put(ctx, "k", portCode{"lis"}))
+		respellsPorts = true
+		must.Have(ports.Update(ctx, "k", func(*portCode, bool) error { return nil }))(t)
+		respellsPorts = false
+		expect(ctx, t, ports, want)
+	}
 }

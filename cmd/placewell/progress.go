@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"sync"
 	"time"
 
@@ -29,6 +30,7 @@ func follow(ctx context.Context, out io.Writer, dryRun bool, roll func(progress 
 	case err != nil && ctx.Err() != nil && r.Version != 0:
 		return fmt.Errorf("interrupted, but the rollout of version %d goes on; `placewell abort` drops it before its cut", r.Version)
 	case err == nil && dryRun:
+		printWarnings(out, r)
 		fmt.Fprintf(out, "every check passed; it would be version %d\n%s\n", r.Version, printable(r.Reason))
 	case err == nil && r.Undone != 0 && !r.Rollback:
 		return fmt.Errorf("version %d was overtaken by a rollback, version %d", r.Version, r.Undone)
@@ -44,6 +46,12 @@ func follow(ctx context.Context, out io.Writer, dryRun bool, roll func(progress 
 	return err
 }
 
+func printWarnings(out io.Writer, r admin.Rollout) {
+	for line := range strings.Lines(r.Warning) {
+		fmt.Fprintln(out, "warning:", printable(strings.TrimSuffix(line, "\n")))
+	}
+}
+
 // progress prints a new state at once. A new reason within a state may wait, and be
 // overtaken, but the one that lasts is always printed.
 type progress struct {
@@ -57,6 +65,9 @@ type progress struct {
 
 func (p *progress) update(r admin.Rollout) {
 	p.mu.Lock()
+	if p.latest.Version == 0 {
+		printWarnings(p.out, r)
+	}
 	p.latest = r
 	p.mu.Unlock()
 	if !p.print() {

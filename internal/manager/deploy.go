@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/sleep"
@@ -66,6 +67,14 @@ func (r *leaderState) deploy(ctx context.Context, d admin.Deploy) (admin.Rollout
 	if err := r.awaitSchemas(ctx, request, d.DryRun); err != nil {
 		return admin.Rollout{}, err
 	}
+	warnings := r.state().Data.Warnings(request.Build.Tables, d.Erase)
+	accepted, err := r.accept(ctx, request, d)
+	accepted.Warning = strings.Join(warnings, "\n")
+	return accepted, err
+}
+
+// accept queues a deploy whose build has been checked, or rehearses it.
+func (r *leaderState) accept(ctx context.Context, request rollout.Request, d admin.Deploy) (admin.Rollout, error) {
 	if d.DryRun {
 		request.Note.Settings = r.changedSettings(request, &d.Release)
 		return r.rehearse(ctx, request, d.Release)

@@ -121,13 +121,15 @@ func (s *Store) deploy(tables []Table, consent schema.Consent) *Version {
 	s.next = schema.Consent{}
 	s.catalog.Cut(number)
 	session := table.NewSession(table.Config{Store: s.memory, Version: number, Tables: append([]Table{}, tables...)})
-	session.SetPolicy(new(s.catalog.Policy(number)))
 	s.t.Cleanup(session.Close)
 	test := new(txn.Function)
 	test.Begin()
 	ctx := context.WithValue(s.t.Context(), txn.OwnerKey{}, test)
 	version := &Version{context.WithValue(ctx, table.SessionKey{}, session), session, slices.Clone(tables)}
 	s.versions = append(s.versions, version)
+	for i, v := range s.versions {
+		v.session.SetPolicy(new(s.catalog.Policy(uint64(i + 1))))
+	}
 	s.restartExpiry()
 	return version
 }

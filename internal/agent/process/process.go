@@ -14,6 +14,7 @@ import (
 
 	"github.com/placewell/placewell/internal/agent/decl"
 	"github.com/placewell/placewell/internal/agent/settings"
+	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/agent/travel"
 	"github.com/placewell/placewell/internal/cluster/control"
 )
@@ -54,6 +55,7 @@ func describe(program *decl.Program) error {
 	defer out.Close()
 	description := program.Description
 	description.Settings = settings.Names(program.Modules)
+	description.Tables = table.WithEditions(description.Tables)
 	return json.NewEncoder(out).Encode(description)
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -150,11 +151,15 @@ func (h *history) write() {
 		return
 	}
 	var view map[cell]int64
+	var changed any
 	next, err := w.edit(h.records[key], use, put, func(value any) error {
 		w.change(r, value, fine)
-		view = w.view(value)
+		changed, view = value, w.view(value)
 		return nil
 	})
+	if err != nil && strings.Contains(err.Error(), "would take the place") {
+		next, err = h.replaceInTwoWrites(w, use, key, put, changed)
+	}
 	switch {
 	case err == nil:
 	case w.broken || fine && strings.Contains(err.Error(), "the field Amount"):
@@ -166,6 +171,32 @@ func (h *history) write() {
 	h.note("write", "of record %d by version %d", key, w.version)
 	maps.Copy(view, h.carried(key, view))
 	h.records[key], h.model[key] = next, view
+}
+
+// replaceInTwoWrites follows the advice for a write that has removed one element and added another.
+func (h *history) replaceInTwoWrites(w *writerOfHistory, use schema.Use, key int, put bool, changed any) ([]byte, error) {
+	view := w.view(changed)
+	isRemoved := func(c cell) bool {
+		_, kept := view[c.owner()]
+		return !kept && c.id != 0
+	}
+	if !slices.ContainsFunc(slices.Collect(maps.Keys(h.model[key])), isRemoved) {
+		h.fail("version %d was refused, though it removed no element of record %d", w.version, key)
+	}
+	h.counts["replacement"]++
+	emptied, err := w.edit(h.records[key], use, put, func(value any) error {
+		for _, name := range []string{"List", "Map", "Ptr"} {
+			reflect.ValueOf(value).Elem().FieldByName(name).SetZero()
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return w.edit(emptied, use, put, func(value any) error {
+		reflect.ValueOf(value).Elem().Set(reflect.ValueOf(changed).Elem())
+		return nil
+	})
 }
 
 // carried returns the cells that a writer did not see, of the structs that it kept.
@@ -235,7 +266,7 @@ func TestNothingIsLostOrMisreadOverRandomHistories(t *testing.T) {
 		}
 	}
 	t.Log(counts)
-	for _, kind := range []string{"deploy", "rollback", "refused", "erase", "sweep", "write", "refused write"} {
+	for _, kind := range []string{"deploy", "rollback", "refused", "erase", "sweep", "write", "refused write", "replacement"} {
 		if counts[kind] < 20 {
 			t.Errorf("the histories have only %d of %q", counts[kind], kind)
 		}

@@ -31,9 +31,14 @@ type part struct {
 	// isScalar is set for a boolean, an integer or a string that has no marshalling methods.
 	isScalar bool
 	// isTime is set for a time.Time, and as wrapsTime says.
-	isTime  bool
-	elem    *part
-	members map[string]member
+	isTime bool
+	// isMarshalled is set if it is stored by methods that may differ between builds.
+	isMarshalled bool
+	// hides is set if it is or holds such a part, or a struct with a Rest.
+	hides bool
+	// keys is set only for a map whose keys hold such methods.
+	keys, elem *part
+	members    map[string]member
 	// structs names the members that are structs themselves.
 	structs []string
 	// rest is the index of a struct's Rest, or nil. Only a struct with one has a carrier.
@@ -57,6 +62,7 @@ type partWriter struct {
 func partsOf(t reflect.Type) (*part, []schema.Field) {
 	var w partWriter
 	root := w.field(t, "")
+	markHiders(root)
 	moving := map[*part]bool{}
 	root.findMoving(false, moving)
 	for i, p := range w.structs {
@@ -89,6 +95,7 @@ func (w *partWriter) part(t reflect.Type, at int) *part {
 	case opaqueEncoder(t) != nil:
 		f.Type += t.String()
 		f.Package += t.PkgPath()
+		p.isMarshalled = mayRespell(t)
 		if !p.isTime {
 			p.kind = reflect.Invalid
 		}
@@ -99,6 +106,9 @@ func (w *partWriter) part(t reflect.Type, at int) *part {
 	case p.kind == reflect.Pointer || p.kind == reflect.Slice || p.kind == reflect.Array || p.kind == reflect.Map:
 		prefix, packages := prefixOf(t)
 		f.Type, f.Package = f.Type+prefix, f.Package+packages
+		if p.kind == reflect.Map && holdsMarshaller(t.Key()) {
+			p.keys = new(partWriter).field(t.Key(), p.path) // The map's own description covers its keys.
+		}
 		p.elem = w.part(t.Elem(), at)
 		if p.elem.kind == reflect.Invalid {
 			p.kind = reflect.Invalid

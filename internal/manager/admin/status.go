@@ -202,6 +202,8 @@ type Rollout struct {
 	Settings string `json:"settings,omitempty"`
 	// SettingsPending says that it will take the settings that serve when its turn comes.
 	SettingsPending bool `json:"settings_pending,omitempty"`
+	// Warning has a line for each change of a table for which writes may be refused. Only the answer to a deploy has it.
+	Warning string `json:"warning,omitempty"`
 	// Verdict and Evidence say how it did against the version before, if it has been judged.
 	Verdict  string `json:"verdict,omitempty"`
 	Evidence string `json:"evidence,omitempty"`

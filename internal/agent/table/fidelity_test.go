@@ -1,0 +1,98 @@
+package table
+
+import (
+	"bytes"
+	"encoding/gob"
+	"math/rand/v2"
+	"reflect"
+	"testing"
+
+	"github.com/placewell/placewell/internal/base/must"
+)
+
+func gobOf(t *testing.T, value any) string {
+	var buf bytes.Buffer
+	must.Pass(t, gob.NewEncoder(&buf).Encode(value))
+	return buf.String()
+}
+
+func TestBytesAreComparedByWhatTheyHold(t *testing.T) {
+	type (
+		city        struct{ City string }
+		anotherCity struct{ City string }
+		withZip     struct{ City, Zip string }
+	)
+	for _, test := range []struct {
+		name, stored, again string
+		want                fidelity
+	}{
+		{"an added member", `{"b": 1}`, `{"a":"","b":1}`, faithful},
+		{"a member for a longer one", `{"zip":"1"}`, `{"country":""}`, lossy},
+		{"an inner member", `[{"a":{"b":1,"c":2}}]`, `[{"a":{"b":1},"added":0}]`, lossy},
+		{"a zero member", `{"a":1,"b":0}`, `{"a":1}`, altered},
+		{"a null member", `{"a":1,"b":null}`, `{"a":1}`, faithful},
+		{"a rounded number", `[9007199254740993]`, `[9007199254740992]`, altered},
+		{"a member of CBOR for a longer one", "\xa1\x61a\x01", "\xa1\x62bb\x00", lossy},
+		{"another number for gob's type", gobOf(t, anotherCity{"Faro"}), gobOf(t, city{"Faro"}), faithful},
+		{"a zero field of gob", gobOf(t, withZip{City: "Faro"}), gobOf(t, city{"Faro"}), faithful},
+		{"a field of gob", gobOf(t, withZip{"Faro", "8"}), gobOf(t, anotherCity{"Faro"}), lossy},
+		{"another order", "\x12\x01b\x0a\x01a", "\x0a\x01a\x12\x01b", faithful},
+		{"an appended field", "Faro", "Faro|", faithful},
+		{"a later format", "\x01Faro", "\x02Faro|", altered},
+		{"a lost field", "Faro|8000", "Faro", lossy},
+	} {
+		if got := compareBytes([]byte(test.stored), []byte(test.again)); got != test.want {
+			t.Errorf("%s: got %d, want %d", test.name, got, test.want)
+		}
+	}
+}
+
+func TestAnyBytesAreFaithfulToThemselves(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 0))
+	alphabet := []byte("\x00\x01\x02\x03\x7f\x81\xa1\x41\xc1\xf6\xfe\xff{}[]\":1 ")
+	for range 20000 {
+		data := make([]byte, r.IntN(8))
+		for i := range data {
+			data[i] = alphabet[r.IntN(len(alphabet))]
+		}
+		compareBytes(data, data[:len(data)/2]) // No parser may panic.
+		if compareBytes(data, data) != faithful {
+			t.Fatalf("%x", data)
+		}
+	}
+}
+
+// A numbered writes the number of its format first.
+type numbered struct{ byte }
+
+var numberedFormat byte
+
+func (n numbered) MarshalBinary() ([]byte, error) { return []byte{numberedFormat, n.byte}, nil }
+func (*numbered) UnmarshalBinary([]byte) error    { return nil }
+
+func TestAnEditionFollowsATypesFieldsAndItsZero(t *testing.T) {
+	layouts := map[string]bool{}
+	for _, typ := range []reflect.Type{
+		func() reflect.Type {
+			type inner struct{ a int }
+			return reflect.TypeOf([]inner{{a: 1}})
+		}(),
+		func() reflect.Type {
+			type inner struct{ a, b int }
+			return reflect.TypeOf([]inner{{a: 1, b: 2}})
+		}(),
+	} {
+		layouts[string(appendLayout(nil, typ, map[reflect.Type]bool{}))] = true
+	}
+	if len(layouts) != 2 {
+		t.Error("an added field left the layout as it was")
+	}
+	before := editionOf(reflect.TypeFor[numbered]())
+	numberedFormat++
+	if editionOf(reflect.TypeFor[numbered]()) == before {
+		t.Error("another format left the edition as it was")
+	}
+	if first, second := editionOf(reflect.TypeFor[sealed]()), editionOf(reflect.TypeFor[sealed]()); first != second {
+		t.Error("a nonce changed the edition")
+	}
+}

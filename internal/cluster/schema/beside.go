@@ -1,0 +1,100 @@
+package schema
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// A write is refused if it would drop stored bytes that its version does not understand. This file tells
+// a version what it needs to know of the others for that, and tells the operator when it can happen.
+
+// beside returns r's uses with Superseded and Plain.
+func (c *Catalog) beside(r Release, uses map[string]Use) map[string]Use {
+	uses = maps.Clone(uses)
+	for _, t := range r.Tables {
+		if use, ok := uses[t.Name]; ok {
+			use.Superseded, use.Plain = c.supersedes(r, t), c.plain(t)
+			uses[t.Name] = use
+		}
+	}
+	return uses
+}
+
+// supersedes reports whether a later build than r's may have written t. A build whose methods are seen to
+// differ counts from its admission, so that even a process which is slow to hear of the cut knows.
+func (c *Catalog) supersedes(r Release, t Table) bool {
+	return r.Rollback || slices.ContainsFunc(c.Releases, func(later Release) bool {
+		other, declares := later.table(t.Name)
+		mayWrite := later.Phase != Admitted || len(changedEditions(t, other)) > 0
+		return later.Version > r.Version && declares && mayWrite
+	})
+}
+
+// changedEditions names the types that both tables have, in different editions.
+func changedEditions(a, b Table) (types []string) {
+	for name, edition := range a.Editions {
+		if other, has := b.Editions[name]; has && other != edition {
+			types = append(types, name)
+		}
+	}
+	slices.Sort(types)
+	return types
+}
+
+// plain returns Use.Plain. It has only fields that a Rest would hold.
+func (c *Catalog) plain(t Table) (plain map[uint64][]string) {
+	for _, f := range t.Forms {
+		for _, field := range inRests(f, c.fields(t.Name, f.Number)) {
+			// A pointer to a zero is stored as that zero, and methods may give one any meaning.
+			if !strings.HasPrefix(field.Type, "*") && !strings.HasPrefix(field.Type, "^") && field.Package == "" {
+				put(&plain, f.Number, append(plain[f.Number], field.Path))
+			}
+		}
+	}
+	return plain
+}
+
+// inRests returns those of fields that a build with the form f holds in a Rest, which a program can leave behind.
+func inRests(f Form, fields []Field) []Field {
+	if !slices.ContainsFunc(f.Fields, func(field Field) bool { return field.Carrier != 0 }) {
+		return nil
+	}
+	declared := byPath(f.Fields)
+	isRecursive := slices.ContainsFunc(f.Fields, func(field Field) bool { return strings.Contains(field.Type, "^") })
+	return slices.DeleteFunc(slices.Clone(fields), func(field Field) bool {
+		_, declares := declared[field.Path]
+		parent := declared[parentOf(field.Path)]
+		staysInPlace := parent.Path == "" && parent.Type == "struct" && !isRecursive
+		return declares || parent.Carrier == 0 || staysInPlace
+	})
+}
+
+// Warnings describes the changes, from the tables that served last, for which a write of either version may be refused.
+func (c *Catalog) Warnings(tables []Table, erase []FieldName) (warnings []string) {
+	for _, t := range tables {
+		last, _ := c.last(t.Name)
+		warn := func(format string, args ...any) {
+			warnings = append(warnings, fmt.Sprintf("table %q: ", t.Name)+fmt.Sprintf(format, args...))
+		}
+		for _, name := range changedEditions(t, last) {
+			warn("%s marshals itself, and has changed; a write that changes such a value is refused if its version's methods "+
+				"would drop some of the stored bytes, as during this rollout or after a rollback", name)
+		}
+		for _, f := range t.Forms {
+			serving, _ := last.form(f.Number)
+			for _, added := range inRests(serving, f.Fields) {
+				warn("the serving version lacks %s, so a write in which it builds that struct anew is refused, "+
+					"during this rollout and after a rollback", describe(added.Path))
+			}
+			for _, removed := range inRests(f, c.fields(t.Name, f.Number)) {
+				if name := (FieldName{t.Name, removed.Path}); !slices.Contains(erase, name) {
+					warn("records may hold %s, which this build lacks, so a write in which it builds that struct anew is refused "+
+						"until a deploy has --erase %s", describe(removed.Path), name)
+				}
+			}
+		}
+	}
+	return warnings
+}

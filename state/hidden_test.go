@@ -1,0 +1,222 @@
+package state_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/placewell/placewell"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/state"
+	"github.com/placewell/placewell/state/statetest"
+)
+
+type customer struct {
+	Visits int
+	Home   site
+}
+
+var lisbon = site{"Lisbon", "1100"}
+
+// afterTheNewBuild stores a value as the second of two builds that declare one type, and returns both contexts.
+func afterTheNewBuild[T any](t *testing.T, value T) (_ *statetest.Store, _ *state.Table[T], old, next context.Context) {
+	t.Helper()
+	table, store := statetest.NewTable[T]("t"), statetest.NewStore(t)
+	old, next = store.Deploy(table).Context(), store.Deploy(table).Context()
+	asBuild(true, func() { must.Pass(t, table.Put(next, "k", value)) })
+	return store, table, old, next
+}
+
+func expectOfNewBuild[T any](ctx context.Context, t *testing.T, table *state.Table[T], want T) {
+	t.Helper()
+	asBuild(true, func() { expect(ctx, t, table, want) })
+}
+
+func TestAnOldVersionKeepsAMarshalledValueWholeOrIsRefused(t *testing.T) {
+	withEachEncoding(t, func(t *testing.T) {
+		_, customers, old, next := afterTheNewBuild(t, customer{Home: lisbon})
+		must.Pass(t, change(old, customers, func(c *customer) { c.Visits++ }))
+		must.Pass(t, customers.Put(old, "k", customer{2, site{city: "Lisbon"}}))
+		err := customers.Put(old, "k", customer{3, site{city: "Porto"}})
+		if expectError(t, err, "the field Home", "state_test.site"); !errors.Is(err, placewell.ErrRefused) {
+			t.Errorf("the new version could take a retry, but got %v", err)
+		}
+		expectOfNewBuild(next, t, customers, customer{2, lisbon})
+	})
+}
+
+// Both versions run the same methods, which need not write the same bytes each time.
+func TestADrainingVersionChangesAValueWhoseMethodsAreTheSame(t *testing.T) {
+	withEachEncoding(t, func(t *testing.T) {
+		_, customers, old, next := afterTheNewBuild(t, customer{Home: lisbon})
+		for _, city := range []string{"Porto", "Faro", "Braga", "Beja"} {
+			asBuild(true, func() { must.Pass(t, change(old, customers, func(c *customer) { c.Home.city = city })) })
+		}
+		expectOfNewBuild(next, t, customers, customer{Home: site{"Beja", "1100"}})
+	})
+}
+
+// A permits has bits, and a grade has names. The old build reads those that it lacks as something no shorter.
+type (
+	permits uint8
+	grade   string
+)
+
+func (p permits) MarshalCBOR() ([]byte, error) { return cbor.Marshal(uint8(p)) }
+
+func (p *permits) UnmarshalCBOR(data []byte) error {
+	err := cbor.Unmarshal(data, (*uint8)(p))
+	if !knowsZip {
+		*p &= 3
+	}
+	return err
+}
+
+func (g grade) MarshalBinary() ([]byte, error) { return []byte(g), nil }
+
+func (g *grade) UnmarshalBinary(name []byte) error {
+	switch *g = grade(name); {
+	case knowsZip:
+	case *g == "gold":
+		*g = "unknown"
+	case *g == "platinum":
+		return errors.New("no such grade")
+	}
+	return nil
+}
+
+func TestBitsAndNamesThatAnOldVersionLacksAreKept(t *testing.T) {
+	type pass struct {
+		Uses    int
+		Permits permits
+		Grade   grade
+	}
+	store, passes, old, next := afterTheNewBuild(t, pass{0, 5, "gold"})
+	must.Pass(t, change(old, passes, func(p *pass) { p.Uses++ }))
+	expectError(t, change(old, passes, func(p *pass) { p.Permits |= 2 }), "the field Permits")
+	expectError(t, change(old, passes, func(p *pass) { p.Grade += "!" }), "the field Grade")
+
+	later := statetest.NewTable[pass]("t")
+	must.Pass(t, change(store.Deploy(later).Context(), later, func(p *pass) { p.Uses++ }))
+	rolledBack := store.Deploy(passes).Context()
+	expectError(t, change(rolledBack, passes, func(p *pass) { p.Permits |= 2 }), "the field Permits")
+	expectOfNewBuild(next, t, passes, pass{2, 5, "gold"})
+}
+
+func TestAPutDoesNotReplaceAValueThatItsVersionCannotRead(t *testing.T) {
+	_, grades, old, next := afterTheNewBuild(t, []grade{"platinum"})
+	expectError(t, grades.Put(old, "k", []grade{"plain"}), "nothing was written")
+	expectOfNewBuild(next, t, grades, []grade{"platinum"})
+	must.Pass(t, grades.Delete(old, "k"))
+}
+
+func TestOnlyTheNewestBuildIsTrustedToDropBytes(t *testing.T) {
+	siteEncoding = jsonEncoding
+	store, _, _, _ := afterTheNewBuild(t, customer{Home: lisbon})
+	move := func(c *customer) { c.Home.city = "Porto" }
+	plain, trusted := statetest.NewTable[customer]("t"), statetest.NewTable[customer]("t", state.TrustMethods())
+	err := change(store.Deploy(plain).Context(), plain, move)
+	if expectError(t, err, "state.TrustMethods"); errors.Is(err, placewell.ErrRefused) {
+		t.Errorf("no retry can succeed, but got %v", err)
+	}
+	draining := store.Deploy(trusted).Context()
+	newest := store.Deploy(trusted).Context()
+	expectError(t, change(draining, trusted, move), "the field Home")
+	must.Pass(t, change(newest, trusted, move))
+	expectOfNewBuild(newest, t, trusted, customer{Home: site{city: "Porto"}})
+}
+
+func TestSweepsKeepWhatTheirMethodsDoNotRead(t *testing.T) {
+	siteEncoding = jsonEncoding
+	type noted struct {
+		Note   string
+		Visits int
+		Home   site
+	}
+	type renamed struct {
+		Calls int
+		Sites []site
+	}
+	store, _, _, _ := afterTheNewBuild(t, noted{"gone", 1, lisbon})
+	customers := statetest.NewTable[customer]("t")
+	store.Deploy(customers)
+	store.Settle()
+	store.Erase("t", "Note")
+	ctx := store.Deploy(customers).Context()
+	store.Settle()
+	expectOfNewBuild(ctx, t, customers, customer{1, lisbon})
+
+	converted := statetest.NewTable[renamed]("t", state.Number(1), state.From(
+		func(c customer) renamed { return renamed{c.Visits, []site{c.Home}} },
+		func(r renamed) customer { return customer{r.Calls, r.Sites[0]} }))
+	must.Pass(t, change(store.Deploy(converted).Context(), converted, func(r *renamed) { r.Calls++ }))
+	store.Settle()
+	store.Deploy(converted)
+	store.Settle()
+	swept := statetest.NewTable[renamed]("t", state.Number(1))
+	expectOfNewBuild(store.Deploy(swept).Context(), t, swept, renamed{2, []site{lisbon}})
+}
+
+func TestOnlyAOneWayConversionDropsWhatItsMethodsDoNotRead(t *testing.T) {
+	siteEncoding = jsonEncoding
+	up, down := func(s site) string { return s.city }, func(city string) site { return site{city: city} }
+	store, _, _, _ := afterTheNewBuild(t, lisbon)
+	twoWay := statetest.NewTable[string]("t", state.Number(1), state.From(up, down))
+	store.Deploy(twoWay)
+	store.Settle()
+	expectError(t, change(store.Deploy(twoWay).Context(), twoWay, func(*string) {}), "the value holds bytes")
+
+	oneWay := statetest.NewTable[string]("t", state.Number(1), state.From(up, nil))
+	ctx := store.DeployBreaking(oneWay).Context()
+	store.Settle()
+	expect(ctx, t, oneWay, "Lisbon")
+}
+
+func TestAStructThatIsBuiltAnewTakesNoHiddenFieldsPlace(t *testing.T) {
+	type limitedLine struct {
+		Item, Note string
+		Limit      *int
+	}
+	before, after := statetest.NewTable[basket[oldLine]]("t"), statetest.NewTable[basket[limitedLine]]("t")
+	store := statetest.NewStore(t)
+	old, next := store.Deploy(before).Context(), store.Deploy(after).Context()
+	lines := []limitedLine{{Item: "a", Note: "1"}, {Item: "b", Limit: new(0)}, {Item: "c"}}
+	must.Pass(t, after.Put(next, "k", basket[limitedLine]{lines}))
+	rebuild := func(i int) error {
+		return change(old, before, func(b *basket[oldLine]) { b.Lines[i] = oldLine{Item: "d"} })
+	}
+	expectError(t, rebuild(0), "the field Lines.Note", "state.Rest")
+	expectError(t, rebuild(1), "the field Lines.Limit")
+	must.Pass(t, rebuild(2)) // Its hidden fields read just like none.
+
+	// A program says that it means to replace one by removing it first.
+	must.Pass(t, state.Atomically(old, func(ctx context.Context) error {
+		return errors.Join(
+			change(ctx, before, func(b *basket[oldLine]) { b.Lines = slices.Delete(b.Lines, 0, 1) }),
+			change(ctx, before, func(b *basket[oldLine]) { b.Lines = append(b.Lines, oldLine{Item: "e"}) }))
+	}))
+	expect(next, t, after, basket[limitedLine]{[]limitedLine{lines[1], {Item: "d"}, {Item: "e"}}})
+}
+
+func TestAChildOfARecursiveStructIsRemovedButNotRebuilt(t *testing.T) {
+	type carrying struct {
+		state.Rest
+		Name string
+		Kids []carrying
+	}
+	type tagged struct {
+		Name, Tag string
+		Kids      []tagged
+	}
+	trees, tags := statetest.NewTable[carrying]("t"), statetest.NewTable[tagged]("t")
+	store := statetest.NewStore(t)
+	old, next := store.Deploy(trees).Context(), store.Deploy(tags).Context()
+	must.Pass(t, tags.Put(next, "k", tagged{Kids: []tagged{{"a", "1", nil}, {"b", "2", nil}}}))
+	must.Pass(t, change(old, trees, func(c *carrying) { c.Kids = []carrying{{Name: "parent", Kids: c.Kids}} }))
+	expectError(t, change(old, trees, func(c *carrying) { c.Kids[0].Kids[0] = carrying{Name: "a"} }), "the field Tag")
+	must.Pass(t, change(old, trees, func(c *carrying) { c.Kids[0].Kids = c.Kids[0].Kids[1:] }))
+	expect(next, t, tags, tagged{Kids: []tagged{{"parent", "", []tagged{{"b", "2", nil}}}}})
+}

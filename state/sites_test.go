@@ -1,0 +1,146 @@
+package state_test
+
+import (
+	"bytes"
+	"compress/gzip"
+	"crypto/rand"
+	"encoding/gob"
+	"encoding/json"
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/fxamacker/cbor/v2"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/typepb"
+
+	"github.com/placewell/placewell/internal/base/must"
+)
+
+// A site marshals itself. Two builds of it have one name, so variables say which build is running, and with which encoding.
+type site struct{ city, zip string }
+
+var (
+	knowsZip     bool
+	siteEncoding encoding
+)
+
+// asBuild runs work as a build that has, or lacks, the zip code.
+func asBuild(hasZip bool, work func()) {
+	defer func(was bool) { knowsZip = was }(knowsZip)
+	knowsZip = hasZip
+	work()
+}
+
+func (s site) MarshalBinary() ([]byte, error) {
+	if !knowsZip {
+		s.zip = ""
+	}
+	return siteEncoding.write(s), nil
+}
+
+func (s *site) UnmarshalBinary(data []byte) error {
+	if *s = siteEncoding.read(data); !knowsZip {
+		s.zip = ""
+	}
+	return nil
+}
+
+type encoding struct {
+	write func(site) []byte
+	read  func([]byte) site
+}
+
+func (s site) fields() map[string]string {
+	fields := map[string]string{"city": s.city, "kind": "depot"}
+	if knowsZip {
+		fields["zip"] = s.zip
+	}
+	return fields
+}
+
+func byFields(marshal func(any) ([]byte, error), unmarshal func([]byte, any) error) encoding {
+	return encoding{
+		func(s site) []byte { return must.Get(marshal(s.fields())) },
+		func(data []byte) site {
+			var fields map[string]string
+			if err := unmarshal(data, &fields); err != nil {
+				panic(err)
+			}
+			return site{fields["city"], fields["zip"]}
+		},
+	}
+}
+
+func gobMarshal(value any) ([]byte, error) {
+	var buf bytes.Buffer
+	err := gob.NewEncoder(&buf).Encode(value)
+	return buf.Bytes(), err
+}
+
+func gobUnmarshal(data []byte, value any) error {
+	return gob.NewDecoder(bytes.NewReader(data)).Decode(value)
+}
+
+var jsonEncoding = byFields(json.Marshal, json.Unmarshal)
+
+// encodings has the ways in which programs write such methods. Those of CBOR and gob write their map in any order.
+var encodings = map[string]encoding{
+	"json": jsonEncoding,
+	"cbor": byFields(cbor.Marshal, cbor.Unmarshal),
+	"gob":  byFields(gobMarshal, gobUnmarshal),
+	"text": {
+		func(s site) []byte { return []byte(strings.TrimSuffix(s.city+"|"+s.zip, "|")) },
+		func(data []byte) site {
+			city, zip, _ := strings.Cut(string(data), "|")
+			return site{city, zip}
+		},
+	},
+	"numbered binary": {
+		func(s site) []byte {
+			if !knowsZip {
+				return append([]byte{1, byte(len(s.city))}, s.city...)
+			}
+			return append([]byte{2, byte(len(s.city))}, s.city+s.zip+"\x00"...)
+		},
+		func(data []byte) site {
+			return site{string(data[2 : 2+data[1]]), strings.TrimSuffix(string(data[2+data[1]:]), "\x00")}
+		},
+	},
+	"protobuf without its unknown fields": {
+		func(s site) []byte { return must.Get(proto.Marshal(&typepb.Field{Name: s.city, JsonName: s.zip})) },
+		func(data []byte) site {
+			var message typepb.Field
+			if err := proto.Unmarshal(data, &message); err != nil {
+				panic(err)
+			}
+			return site{message.GetName(), message.GetJsonName()}
+		},
+	},
+	"with a nonce": {
+		func(s site) []byte { return append([]byte(rand.Text()[:16]), jsonEncoding.write(s)...) },
+		func(data []byte) site { return jsonEncoding.read(data[16:]) },
+	},
+	"compressed": {
+		func(s site) []byte {
+			var buf bytes.Buffer
+			compressor.Reset(&buf)
+			must.Get(compressor.Write(jsonEncoding.write(s)))
+			_ = compressor.Close() // A buffer does not fail.
+			return buf.Bytes()
+		},
+		func(data []byte) site {
+			return jsonEncoding.read(must.Get(io.ReadAll(must.Get(gzip.NewReader(bytes.NewReader(data))))))
+		},
+	},
+}
+
+var compressor = must.Get(gzip.NewWriterLevel(nil, gzip.HuffmanOnly))
+
+func withEachEncoding(t *testing.T, test func(*testing.T)) {
+	for name, e := range encodings {
+		siteEncoding = e
+		t.Run(name, test)
+	}
+	siteEncoding = jsonEncoding
+}
