@@ -114,6 +114,9 @@ func (d *Declaration) write(data []byte, from int, s stored, use schema.Use, who
 	if err == nil && len(s.kept) > 0 {
 		data, err = s.carry(d.forms[to].root, data, whole)
 	}
+	if err == nil {
+		data, err = d.preserve(s, use, to, data)
+	}
 	if err != nil {
 		return nil, err
 	}

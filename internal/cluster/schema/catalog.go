@@ -175,9 +175,9 @@ func (c *Catalog) Policy(version uint64) Policy {
 	case r == nil:
 		return Policy{}
 	case c.soleWriter(version) != nil:
-		return Policy{Uses: withoutEnds(r.Uses)}
+		return Policy{Uses: c.beside(*r, withoutEnds(r.Uses))}
 	}
-	return Policy{Uses: r.Uses}
+	return Policy{Uses: c.beside(*r, r.Uses)}
 }
 
 // Sweeps names the tables whose old records version should rewrite now, and the sweeps of indexes: see Reindexes.

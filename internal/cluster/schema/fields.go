@@ -102,6 +102,8 @@ type History struct {
 	Reindex bool             `cbor:",omitempty"`
 	// Expected has the sets of forms that a copy which has not ended may yet write, whatever a survey finds.
 	Expected [][]Form `cbor:",omitempty"`
+	// CopyOf is the table from whose backup the records were copied, or "".
+	CopyOf string `cbor:",omitempty"`
 }
 
 // erasing reports whether a field has been erased, and some record may still hold it.

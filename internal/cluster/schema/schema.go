@@ -75,7 +75,7 @@ type Table struct {
 
 // Policy tells the processes of one version how to use the tables.
 type Policy struct {
-	// Uses is fixed when the version is admitted, so no process can have an outdated one.
+	// Uses is fixed when the version is admitted, so no process can have an outdated one, except for what beside adds.
 	Uses map[string]Use `cbor:",omitempty"`
 }
 

@@ -25,6 +25,8 @@ type Summary struct {
 	// Indexes has those of the last declaration. Reindexing is set until they have been filled, and other entries deleted.
 	Indexes    []string `json:"indexes,omitempty"`
 	Reindexing bool     `json:"reindexing,omitempty"`
+	// Copy is set if `restore table` made it, or may have, since no version is known to have declared it.
+	Copy bool `json:"copy,omitempty"`
 	// Numbers is as in History.
 	Numbers map[ID]uint64 `json:"-" cbor:"Numbers"`
 }
@@ -36,7 +38,7 @@ func (c *Catalog) Summaries(serving uint64) []Summary {
 	for _, name := range slices.Sorted(maps.Keys(c.Held)) {
 		t, declared := c.last(name)
 		s := Summary{Name: name, Sweeping: slices.Contains(sweeps, name), Numbers: c.Histories[name].Numbers}
-		s.KeepFor = c.Histories[name].KeepFor
+		s.KeepFor, s.Copy = c.Histories[name].KeepFor, c.Histories[name].CopyOf != "" || !declared
 		s.Indexes, s.Reindexing = t.Indexes, c.Histories[name].Reindex
 		for _, set := range c.Held[name] {
 			s.Stored = append(s.Stored, labels(set))
