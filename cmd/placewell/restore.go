@@ -135,7 +135,16 @@ func (o operator) copyTable(ctx context.Context, past *restore.Past, store *kv.C
 		return err
 	}
 	err = past.RestoreTable(ctx, table.From, store, table.Name, func(ctx context.Context, _ string) (uint64, error) {
-		return o.BeginCopy(ctx, admin.TableCopy{CopiedTable: table, Holds: forms.Sets()})
+		version, err := o.BeginCopy(ctx, admin.TableCopy{CopiedTable: table, Holds: forms.Sets()})
+		if err != nil {
+			return 0, err
+		}
+		// From now on no deploy erases a field that the copy has, but one may have done so while the backup was read.
+		now, err := o.Erasures(ctx, table)
+		if err == nil && now.Erased() != use.Erased() {
+			err = fmt.Errorf("a field of %s has been erased meanwhile; run the command again", table.From)
+		}
+		return version, err
 	})
 	if err != nil {
 		return err
