@@ -34,7 +34,7 @@ var ErrDelete = table.ErrDelete
 // ErrExists is the cause of Insert's error if the key has a record.
 var ErrExists = table.ErrExists
 
-// ErrBadCursor is the cause of an error if a cursor is malformed.
+// ErrBadCursor is the cause of an error if a cursor is malformed, or comes from another table, index or group.
 var ErrBadCursor = table.ErrBadCursor
 
 type declaration = table.Declaration
@@ -109,7 +109,7 @@ type Entry[T any] struct {
 // The order is fixed, but is not that of the keys. A scan is no snapshot: each
 // record that exists from its start to its end appears exactly once, with a value
 // that it had meanwhile, and any other appears at most once. A cursor is safe in a
-// URL, holds the page's last key, and stays valid in any process and version.
+// URL, shows nothing of the records, and stays valid for this table in any process and version.
 func (t *Table[T]) Scan(ctx context.Context, cursor string, limit int) (page []Entry[T], next string, err error) {
 	next, err = table.Scan(agent.Lasting(ctx), t.declaration, cursor, limit, func(key string, value T) {
 		page = append(page, Entry[T]{key, value})

@@ -18,9 +18,6 @@ import (
 	"github.com/placewell/placewell/internal/store/walk"
 )
 
-// The cursor of an index is indexCursorMark and the least position that the next page may have.
-const indexCursorMark = "i"
-
 // A listed is a record that an entry has led to.
 type listed[T any] struct {
 	// entry is the name of the entry that the record needs now, or "" if it is gone.
@@ -34,7 +31,7 @@ type listed[T any] struct {
 func List[T any](ctx context.Context, x *Index, group any, cursor string, limit int, add func(key string, value T)) (next string, err error) {
 	o, err := enter(ctx, x.table, "", false)
 	defer o.end()
-	switch position, valid := parseCursor(indexCursorMark, cursor); {
+	switch {
 	case err != nil:
 	case x.err != nil:
 		err = x.err
@@ -42,20 +39,9 @@ func List[T any](ctx context.Context, x *Index, group any, cursor string, limit 
 		err = errors.New("a transaction cannot read an index, since a page is no snapshot; use state.Outside")
 	case limit < 1:
 		err = fmt.Errorf("the limit is %d, and must be at least 1", limit)
-	case cursor != "" && (!valid || len(position) > kv.MaxPosition+1):
-		err = ErrBadCursor
 	default:
-		var from kv.Key
-		if from, err = x.groupKey(reflect.ValueOf(group).Elem()); err != nil {
-			break
-		}
 		began := time.Now()
-		from.Name += position
-		r := indexReader[T]{o.Session, x, o.authorOf(ctx).Version}
-		err = o.whileComplete(ctx, x, func() (err error) {
-			next, err = r.page(ctx, from, limit, add)
-			return err
-		})
+		next, err = indexReader[T]{o.Session, x, o.authorOf(ctx).Version}.list(ctx, group, cursor, limit, add)
 		noteSlowStore(o.Origin, time.Since(began), err)
 	}
 	if err != nil {
@@ -70,7 +56,32 @@ type indexReader[T any] struct {
 	version uint64
 }
 
-// page goes through ranges of entries until it is full. A record is listed in the range where it belongs now, which may not be where it was found.
+func (r indexReader[T]) list(ctx context.Context, value any, cursor string, limit int, add func(string, T)) (next string, _ error) {
+	group, err := r.index.groupKey(reflect.ValueOf(value).Elem())
+	var position string
+	if err == nil && cursor != "" {
+		position, err = r.session.openCursor(ctx, group, plainIndexMark, cursor)
+	}
+	switch {
+	case err != nil:
+		return "", err
+	case len(position) > kv.MaxPosition+1:
+		return "", ErrBadCursor
+	}
+	from := group
+	from.Name += position
+	err = r.session.whileComplete(ctx, r.index, func() (err error) {
+		position, err = r.page(ctx, from, limit, add)
+		return err
+	})
+	if err != nil || position == "" {
+		return "", err
+	}
+	return r.session.sealCursor(ctx, group, position)
+}
+
+// page goes through ranges of entries until it is full, and returns the next page's position, or "" if there is none.
+// A record is listed in the range where it belongs now, which may not be where it was found.
 func (r indexReader[T]) page(ctx context.Context, from kv.Key, limit int, add func(string, T)) (next string, _ error) {
 	group, _ := from.SplitEntry()
 	added, size := map[string]bool{}, 0
@@ -90,7 +101,7 @@ func (r indexReader[T]) page(ctx context.Context, from kv.Key, limit int, add fu
 				continue
 			}
 			if len(added) == limit || size >= scanBytes {
-				return indexCursor(from.Name[len(group):]), nil
+				return from.Name[len(group):], nil
 			}
 			add(record.key, record.value)
 			added[record.key], size, from.Name = true, size+record.size, record.entry+"\x00"
@@ -99,7 +110,7 @@ func (r indexReader[T]) page(ctx context.Context, from kv.Key, limit int, add fu
 		case !more:
 			return "", nil
 		case len(added) == limit || size >= scanBytes:
-			return indexCursor(from.Name[len(group):]), nil
+			return from.Name[len(group):], nil
 		}
 		from = entries[want].Key
 	}
@@ -117,11 +128,7 @@ func (x *Index) CursorAt(values []any) (cursor string, err error) {
 		addressable.Set(reflect.ValueOf(value))
 		position = x.order[i].appendInOrder(position, addressable)
 	}
-	return indexCursor(string(position)), nil
-}
-
-func indexCursor(position string) string {
-	return indexCursorMark + base64.RawURLEncoding.EncodeToString([]byte(position))
+	return plainIndexMark + base64.RawURLEncoding.EncodeToString(position), nil
 }
 
 // follow reads the records of some entries side by side, and sorts them. Each read waits for a transaction that has locked its record.

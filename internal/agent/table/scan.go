@@ -2,25 +2,16 @@ package table
 
 import (
 	"context"
-	"encoding/base64"
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/placewell/placewell/internal/agent/txn"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
-const (
-	// A page ends once its records have scanBytes, which bounds the memory that it takes.
-	scanBytes = 4 << 20
-	// A cursor is cursorMark and the page's last key. The mark tells the empty key from no cursor.
-	cursorMark = "k"
-)
-
-// ErrBadCursor marks a cursor that no scan gave.
-var ErrBadCursor = errors.New("the cursor does not come from an earlier page")
+// A page ends once its records have scanBytes, which bounds the memory that it takes.
+const scanBytes = 4 << 20
 
 var errPageFull = errors.New("the page is full")
 
@@ -60,26 +51,29 @@ func (o *operation) scan(ctx context.Context, space, cursor string, limit int, a
 		}
 		return err
 	}
-	switch after, valid := parseCursor(cursorMark, cursor); {
+	switch {
 	case o.txn != nil:
 		err = errors.New("a transaction cannot scan, since a scan is no snapshot; use state.Outside")
 	case limit < 1:
 		err = fmt.Errorf("the limit is %d, and must be at least 1", limit)
 	case cursor == "":
 		err = o.config.Store.Scan(ctx, space, visit)
-	case valid:
-		err = kv.ScanFrom(ctx, o.config.Store, kv.ListAfter(kv.Key{Space: space, Name: after}), visit)
 	default:
-		err = ErrBadCursor
+		err = o.scanAfter(ctx, space, cursor, visit)
 	}
 	if errors.Is(err, errPageFull) {
-		return cursorMark + base64.RawURLEncoding.EncodeToString([]byte(last)), nil
+		return o.sealCursor(ctx, kv.Key{Space: space}, last)
 	}
 	return "", err
 }
 
-func parseCursor(mark, cursor string) (after string, valid bool) {
-	encoded, marked := strings.CutPrefix(cursor, mark)
-	key, err := base64.RawURLEncoding.DecodeString(encoded)
-	return string(key), marked && err == nil && len(key) <= kv.MaxName
+func (o *operation) scanAfter(ctx context.Context, space, cursor string, visit func(string, kv.Record) error) error {
+	after, err := o.openCursor(ctx, kv.Key{Space: space}, plainScanMark, cursor)
+	switch {
+	case err != nil:
+		return err
+	case len(after) > kv.MaxName:
+		return ErrBadCursor
+	}
+	return kv.ScanFrom(ctx, o.config.Store, kv.ListAfter(kv.Key{Space: space, Name: after}), visit)
 }

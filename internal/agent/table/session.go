@@ -2,6 +2,7 @@ package table
 
 import (
 	"context"
+	"crypto/cipher"
 	"sync"
 	"sync/atomic"
 
@@ -70,6 +71,8 @@ type Session struct {
 	cache    recordCache
 	// reached is a set of reachedState.
 	reached sync.Map
+	// sharedCipher seals cursors, once the store's secret has been read.
+	sharedCipher atomic.Pointer[cipher.AEAD]
 	// ctx bounds the writes that are made for several callers.
 	ctx    context.Context
 	cancel context.CancelFunc

@@ -1,0 +1,127 @@
+package table
+
+import (
+	"context"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/rand"
+	"encoding/base64"
+	"errors"
+	"strings"
+	"sync"
+
+	"github.com/placewell/placewell/internal/base/field"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// A cursor is a mark and then a position in base64. The position of a scan is the last page's last key, and that
+// of an index is the least that the next page may have. Programs hand cursors to their clients, so a position
+// that comes from a record is sealed. The secret lies in the store, and so lasts as long as any stored cursor.
+const (
+	sealedMark = "s"
+	// CursorAt has only what its caller gave it, and seals nothing. v0.8.0 and earlier sealed no cursor.
+	plainScanMark, plainIndexMark = "k", "i"
+	// A position is padded to a multiple of cursorPadding, so that a cursor's length says little.
+	cursorPadding    = 64
+	cursorSecretSize = 32
+	maxCursor        = 2 * kv.MaxName
+)
+
+var cursorSecretKey = kv.Key{Space: "/cursors", Name: "secret"}
+
+// ErrBadCursor marks a cursor that no earlier page of the same listing gave.
+var ErrBadCursor = errors.New("the cursor does not come from an earlier page")
+
+// sealCursor returns a cursor that opens only for the given listing, which is a space or a group of an index.
+func (s *Session) sealCursor(ctx context.Context, listing kv.Key, position string) (string, error) {
+	aead, err := s.cursorCipher(ctx, true)
+	if err != nil {
+		return "", err
+	}
+	plain := field.AppendBytes(nil, []byte(position))
+	plain = append(plain, make([]byte, cursorPadding-len(plain)%cursorPadding)...)
+	return sealedMark + base64.RawURLEncoding.EncodeToString(aead.Seal(nil, nil, plain, listingName(listing))), nil
+}
+
+// openCursor returns the position of a cursor that is not empty.
+func (s *Session) openCursor(ctx context.Context, listing kv.Key, plainMark, cursor string) (string, error) {
+	if len(cursor) > maxCursor {
+		return "", ErrBadCursor
+	}
+	data, err := base64.RawURLEncoding.DecodeString(cursor[1:])
+	switch {
+	case err == nil && strings.HasPrefix(cursor, plainMark):
+		return string(data), nil
+	case err != nil || !strings.HasPrefix(cursor, sealedMark):
+		return "", ErrBadCursor
+	}
+	aead, err := s.cursorCipher(ctx, false)
+	if err != nil {
+		return "", err
+	}
+	plain, err := aead.Open(nil, nil, data, listingName(listing))
+	if err != nil {
+		plain, err = ownCipher().Open(nil, nil, data, listingName(listing))
+	}
+	if err != nil {
+		return "", ErrBadCursor
+	}
+	in := field.Read(plain)
+	return string(in.Bytes()), nil
+}
+
+func listingName(listing kv.Key) []byte {
+	return append(field.AppendBytes(nil, []byte(listing.Space)), listing.Name...)
+}
+
+// cursorCipher reads the store's secret once. With create, it first stores one if there is none. Until there is one, it returns
+// a cipher that only this process has. A full store takes no secret, and a job that makes room there must still be able to scan.
+func (s *Session) cursorCipher(ctx context.Context, create bool) (cipher.AEAD, error) {
+	if known := s.sharedCipher.Load(); known != nil {
+		return *known, nil
+	}
+	secret, err := s.config.Store.Get(ctx, cursorSecretKey)
+	if err == nil && secret.Revision == 0 && create {
+		secret, err = s.createCursorSecret(ctx)
+	}
+	switch {
+	case errors.Is(err, kv.ErrFull), err == nil && secret.Revision == 0:
+		return ownCipher(), nil
+	case err != nil:
+		// The secret is no write of the request's, so the request's outcome stays known.
+		return nil, outcome.Refused("getting the secret that seals cursors: %s", err.Error())
+	}
+	aead, err := newCipher(secret.Value)
+	if err == nil {
+		s.sharedCipher.Store(&aead)
+	}
+	return aead, err
+}
+
+// createCursorSecret returns another process's secret if that came first. The write names no version, since any may read a page.
+func (s *Session) createCursorSecret(ctx context.Context) (kv.Record, error) {
+	secret := newSecret()
+	stored, won, err := s.config.Store.Swap(ctx, kv.Write{Key: cursorSecretKey, Value: secret})
+	if won {
+		stored.Value = secret
+	}
+	return stored, err
+}
+
+var ownCipher = sync.OnceValue(func() cipher.AEAD { return must.Get(newCipher(newSecret())) })
+
+func newSecret() []byte {
+	secret := make([]byte, cursorSecretSize)
+	_, _ = rand.Read(secret) // It never fails.
+	return secret
+}
+
+func newCipher(secret []byte) (cipher.AEAD, error) {
+	block, err := aes.NewCipher(secret)
+	if err != nil {
+		return nil, err
+	}
+	return cipher.NewGCMWithRandomNonce(block)
+}
