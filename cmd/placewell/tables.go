@@ -12,10 +12,12 @@ import (
 	agenttable "github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/walk"
 )
 
 func tablesCommand() *cobra.Command {
-	return query(&cobra.Command{
+	cmd := query(&cobra.Command{
 		Use:   "tables",
 		Short: "List the tables, with the schemas and removed fields that their records hold",
 		Args:  cobra.NoArgs,
@@ -23,6 +25,64 @@ func tablesCommand() *cobra.Command {
 		tables, err := o.Tables(ctx)
 		return append([]schema.Summary{}, tables...), err
 	}, showTables)
+	cmd.AddCommand(deleteCopyCommand())
+	return cmd
+}
+
+func deleteCopyCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "delete NAME", Short: "Delete the records of a table that `restore table` made", Args: cobra.ExactArgs(1)}
+	return operate(cmd, func(ctx context.Context, o operator) error {
+		table, err := o.table(ctx, o.args[0])
+		switch {
+		case err != nil:
+			return err
+		case len(table.Stored) == 0:
+			return fmt.Errorf("the store has no table %s", table.Name)
+		case !table.Copy:
+			return fmt.Errorf("%s is no copy that `restore table` made, and only a program deletes the records of its own tables", table.Name)
+		}
+		return o.report(o.deleteCopy(ctx, admin.CopiedTable{Name: table.Name}), table.Name+" is deleted")
+	})
+}
+
+// deleteCopy writes as a copy does, so it is refused while a version declares the table, and is stopped by a deploy.
+func (o operator) deleteCopy(ctx context.Context, table admin.CopiedTable) error {
+	store, err := o.store(ctx)
+	if err != nil {
+		return err
+	}
+	version, err := o.BeginCopy(ctx, admin.TableCopy{CopiedTable: table})
+	if err != nil {
+		return err
+	}
+	err = walk.All(ctx, store, table.Name, func(ctx context.Context, from kv.Listing, _ int) (kv.Listing, bool, error) {
+		page, err := store.List(ctx, from)
+		if err != nil {
+			return from, false, err
+		}
+		return page.Next, false, walk.Each(page.Entries, func(e kv.Entry) error {
+			_, _, err := store.Swap(ctx, kv.Write{Key: page.Key(e), If: e.Revision, Delete: true, Version: version})
+			return err
+		})
+	})
+	if err == nil {
+		err = pruneEntries(ctx, store, table.Name, version)
+	}
+	if err != nil {
+		return fmt.Errorf("some records are left, so run the command again: %w", err)
+	}
+	return o.NoteTable(ctx, table)
+}
+
+// pruneEntries deletes the index entries whose records are gone. An entry holds the values of its ordering fields.
+func pruneEntries(ctx context.Context, store kv.Store, table string, version uint64) error {
+	return walk.All(ctx, store, kv.IndexSpace(table), func(ctx context.Context, from kv.Listing, _ int) (kv.Listing, bool, error) {
+		page, err := store.List(ctx, from)
+		if err != nil {
+			return from, false, err
+		}
+		return page.Next, false, walk.Prune(ctx, store, version, page, func([]byte, kv.Key) bool { return true })
+	})
 }
 
 func showTables(out io.Writer, tables []schema.Summary) {

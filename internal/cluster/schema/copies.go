@@ -95,7 +95,7 @@ func (c *Catalog) checkCopies(tables []Table, erase []FieldName) error {
 		}
 	}
 	if len(left) == 0 {
-		return nil
+		return c.checkTableCopies(tables, erase)
 	}
 	slices.Sort(left)
 	return fmt.Errorf("the same struct carries an erased field in other places, from which the program could copy it back; add %s",

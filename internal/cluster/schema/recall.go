@@ -91,7 +91,7 @@ func (h History) joined(theirs History) History {
 	slices.SortStableFunc(joined.Erasures, func(a, b Erasure) int { return cmp.Compare(a.Stamp, b.Stamp) })
 	joined.Resweep = len(joined.Erasures) > 0
 	joined.Reindex = h.hasEntries() || theirs.hasEntries()
-	joined.Expected = h.Expected
+	joined.Expected, joined.CopyOf = h.Expected, cmp.Or(h.CopyOf, theirs.CopyOf)
 	joined.KeepFor = longer(h.KeepFor, theirs.KeepFor)
 
 	for _, number := range slices.AppendSeq(slices.Collect(maps.Keys(h.Fields)), maps.Keys(theirs.Fields)) {

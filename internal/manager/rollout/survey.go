@@ -56,7 +56,7 @@ func (s *State) Copying(table string) (*State, error) {
 	case s.Serving.Version == 0 || s.Restored:
 		return nil, errors.New("no version is serving; deploy the program first, or wait for its rollout")
 	case s.Data.Declares(table):
-		return nil, fmt.Errorf("a version that uses the table %s has been deployed, so no more records can be copied into it", table)
+		return nil, fmt.Errorf("a version that uses the table %s has been deployed, so only its program may write it", table)
 	}
 	return s.edit(0, func(s *State, _ *Rollout) { s.Data.Copied(table, schema.History{}) }), nil
 }
@@ -70,6 +70,7 @@ func (s *State) Expecting(table, from string, source schema.History, sets [][]sc
 		live := s.Data.Histories[from]
 		s.Data.Copied(table, schema.History{Erasures: live.Erasures, Swept: live.Swept})
 		s.Data.Expect(table, sets)
+		s.Data.NoteOrigin(table, from)
 	})
 }
 

@@ -2,6 +2,7 @@ package storekeeper
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/manager/admin"
@@ -24,6 +25,9 @@ func (k *Keeper) Erasures(_ context.Context, table admin.CopiedTable) (schema.Us
 	state, err := k.leader.Rollouts().Copying(table.Name) // Until a version serves, the log may lack some.
 	if err != nil {
 		return schema.Use{}, err
+	}
+	if state.Data.AboutToErase(table.From) {
+		return schema.Use{}, fmt.Errorf("a deploy is about to erase a field of %s; copy the table once that has been cut to", table.From)
 	}
 	return state.Data.ErasingCopy(table.From, sourceOf(table)), nil
 }

@@ -1,0 +1,73 @@
+package schema
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// `restore table` copies a table's earlier records into another table, which no version need declare, and so none sweeps.
+//
+// Invariant: no field is erased from a table while a copy of it may go on holding the values.
+
+// NoteOrigin records that a table is a copy of from. An empty name changes nothing.
+func (c *Catalog) NoteOrigin(table, from string) {
+	if h := c.Histories[table]; from != "" {
+		h.CopyOf = from
+		put(&c.Histories, table, h)
+	}
+}
+
+// AboutToErase reports whether the admitted version erases a field of a table. Its check saw no copy that begins now.
+func (c *Catalog) AboutToErase(table string) bool {
+	return slices.ContainsFunc(c.Releases, func(r Release) bool {
+		return r.Phase == Admitted && r.Uses[table].Erased() > latest(c.Histories[table].Erasures)
+	})
+}
+
+// checkTableCopies refuses an erasure that would leave the values in a copy of their table.
+func (c *Catalog) checkTableCopies(tables []Table, erase []FieldName) error {
+	for _, name := range erase {
+		t, _ := Release{Tables: tables}.table(name.Table)
+		erasures := c.erasures(t, Consent{Erase: []FieldName{name}})
+		for _, table := range slices.Sorted(maps.Keys(c.Held)) {
+			own := FieldName{table, name.Path}
+			if len(c.Held[table]) == 0 || slices.Contains(erase, own) {
+				continue
+			}
+			isCopy := c.isCopyOf(table, name.Table)
+			holdsField := slices.ContainsFunc(erasures, func(e Erasure) bool { return c.mayHold(table, e, isCopy) })
+			// An earlier release did not record the origin of a copy, so any table that no version has declared may be one.
+			_, declared := c.last(table)
+			hasNoOrigin := !declared && c.Histories[table].CopyOf == ""
+			if holdsField && (isCopy || hasNoOrigin) {
+				return fmt.Errorf("the table %s may be a copy of %s, and would keep the values of %s; delete it with `placewell tables delete %[1]s`, "+
+					"or declare it without that field and add --erase %[4]s", table, name.Table, describe(name.Path), own)
+			}
+		}
+	}
+	return nil
+}
+
+// isCopyOf also follows a copy of a copy. Names can be used again, so the origins may form a cycle.
+func (c *Catalog) isCopyOf(table, source string) bool {
+	for range c.Histories {
+		if table = c.Histories[table].CopyOf; table == source {
+			return true
+		}
+	}
+	return false
+}
+
+// mayHold reports whether a table's records may have the field that e erases from another table.
+// If it is known to be a copy, any field of an earlier schema counts, since a conversion may have made e's from it.
+func (c *Catalog) mayHold(table string, e Erasure, isCopy bool) bool {
+	h := c.Histories[table]
+	for _, stored := range slices.Concat(c.Held[table]...) {
+		number := max(stored.Number, h.Numbers[stored.ID])
+		if _, has := byPath(h.Fields[number])[e.Path]; has || isCopy && number < e.Number {
+			return true
+		}
+	}
+	return false
+}
