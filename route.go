@@ -3,10 +3,12 @@ package placewell
 import (
 	"context"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/placewell/placewell/internal/agent"
 	"github.com/placewell/placewell/internal/agent/decl"
+	"github.com/placewell/placewell/internal/cluster/control"
 )
 
 // DefaultTimeout bounds the requests of a route that sets no Timeout.
@@ -33,10 +35,14 @@ func Mount[T any](pattern string, handler func(T) http.Handler, options ...Route
 	return Option{func(m *decl.Module) {
 		decl.Expect[T](m, "the handler of "+pattern)
 		m.Owns(handler)
-		r := decl.Route{Handler: func(impl any) http.Handler { return handler(impl.(T)) }}
+		var r decl.Route
+		r.Handler = func(impl any) http.Handler { return requiringKey(r.Route, handler(impl.(T))) }
 		r.Pattern, r.Timeout = pattern, DefaultTimeout
 		for _, option := range options {
 			option.apply(&r)
+		}
+		if words := strings.Fields(pattern); r.RequiresKey && len(words) > 1 && !r.NeedsKey(words[0]) {
+			m.Problemf("route %q: RequireKey does not apply to a %s request", pattern, words[0])
 		}
 		m.Keyed = m.Keyed || r.KeyParam != "" && !r.HasKeyMethod
 		m.Routes = append(m.Routes, r)
@@ -73,6 +79,27 @@ func Timeout(d time.Duration) RouteOption {
 // Flush does nothing, and Hijack fails. BindTask takes it too.
 func Atomic() RouteOption {
 	return RouteOption{func(r *decl.Route) { r.Atomic = true }}
+}
+
+// RequireKey has the route refuse a request that has no Idempotency-Key header, with status 400, unless its method is GET,
+// HEAD, OPTIONS or TRACE. Use it wherever running twice does harm. A client may send a request again by itself when its
+// connection breaks, and without a key that is a second request.
+func RequireKey() RouteOption {
+	return RouteOption{func(r *decl.Route) { r.RequiresKey = true }}
+}
+
+// requiringKey enforces RequireKey behind a gateway that does not know of it.
+func requiringKey(route control.Route, handler http.Handler) http.Handler {
+	if !route.RequiresKey {
+		return handler
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header["Idempotency-Key"] == nil && route.NeedsKey(r.Method) {
+			http.Error(w, control.KeyRequiredText, http.StatusBadRequest)
+			return
+		}
+		handler.ServeHTTP(w, r)
+	})
 }
 
 // CallerHeader names a request header in which a proxy that you trust puts the

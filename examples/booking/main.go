@@ -3,7 +3,7 @@
 // sends two tasks: one confirms the booking, and the other cancels it if its cargo has not come in time.
 //
 //	go run .
-//	for what in space/lisbon space/santos credit/ada; do curl -X POST localhost:8080/$what/1000; done
+//	for what in space/lisbon space/santos credit/ada; do curl -X POST -H "Idempotency-Key: $what" localhost:8080/$what/1000; done
 //	curl -H 'Idempotency-Key: trip-1' -d '{"Customer":"ada","Sailings":["lisbon","santos"],"TEU":2}' localhost:8080/bookings
 //
 // booking.go has the booking. This file declares the program, and adds an office that supplies the space and
@@ -36,14 +36,14 @@ type (
 
 var modules = []placewell.Module{
 	placewell.Define("desk", placewell.New[desk],
-		placewell.Route("POST /bookings", (*desk).book, placewell.Atomic()),
+		placewell.Route("POST /bookings", (*desk).book, placewell.RequireKey(), placewell.Atomic()),
 		placewell.BindTask(expire, (*desk).expire, placewell.Atomic(), placewell.Retries(20))),
 	placewell.Define("inventory", placewell.New[inventory], placewell.Bind(reserve, (*inventory).reserve)),
 	placewell.Define("billing", placewell.New[billing], placewell.Bind(debit, (*billing).debit)),
 	placewell.Define("office", placewell.New[office],
 		placewell.BindTask(confirm, (*office).confirm, placewell.Retries(20)),
 		placewell.Route("POST /gate/{id}", (*office).gateIn),
-		placewell.Route("POST /{counter}/{key}/{amount}", (*office).give),
+		placewell.Route("POST /{counter}/{key}/{amount}", (*office).give, placewell.RequireKey()),
 		placewell.Route("GET /{counter}/{key}", (*office).show)),
 }
 

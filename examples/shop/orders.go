@@ -10,7 +10,7 @@ import (
 )
 
 var orders = placewell.Define("orders", placewell.New[desk], placewell.Resumable(),
-	placewell.Route("POST /orders/{item}", (*desk).Order))
+	placewell.Route("POST /orders/{item}", (*desk).Order, placewell.RequireKey()))
 
 type desk struct{}
 

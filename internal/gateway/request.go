@@ -87,6 +87,7 @@ type request struct {
 	bodyEnded     bool // the client has sent all of its body
 	laterHop      bool // it follows a redirect under its key
 	continued     bool // the client has been sent 100 Continue
+	acknowledged  bool // it has been sent one that it did not ask for, so the connection must close
 	turnedAway    bool // its turn never came
 	narrow        bool // its stream is
 	called        bool // call has been used

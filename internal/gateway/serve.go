@@ -81,7 +81,8 @@ func (q *request) serve() {
 		return
 	}
 	routed := q.route()
-	if q.bodyAwaited && q.match.entry != nil {
+	lackedKey := q.lacksRequiredKey() // Its body is then never read, so no later version may run it either.
+	if q.bodyAwaited && q.match.entry != nil && !lackedKey {
 		if problem, ok := q.awaitBody(); !ok {
 			q.tell(problem)
 			return
@@ -99,6 +100,8 @@ func (q *request) serve() {
 		q.tell(errNoRight)
 	case q.match.entry == nil:
 		q.serveUnrouted()
+	case lackedKey || q.lacksRequiredKey():
+		q.tell(errKeyRequired)
 	case q.turnedAway:
 		if q.r.Context().Err() == nil {
 			q.noteRefusal("route_overloaded", "Requests were refused, because the route's requests meet long queues or the machine is behind with its packets.")
@@ -174,6 +177,10 @@ func (q *request) endedAt() clock.Time {
 func (q *request) now() time.Time { return q.arrived.Add(time.Since(q.arrived)) }
 
 func (q *request) servePlain() {
+	if err := q.forestallResend(); err != nil {
+		q.fail(errNotAcknowledged, err)
+		return
+	}
 	began := q.now()
 	q.startLife(began, q.match.entry.Timeout)
 	defer q.endLife()

@@ -163,7 +163,7 @@ func (c *client) Head(status int, header relay.Fields) error {
 	// Node's fetch takes any end of a connection that said "close" for the end of its body. So endStream closes this one if it must.
 	// A proxy is still told, since it might otherwise send another client's request just then.
 	s.chunked = c.r.ProtoMajor == 1 && c.r.ProtoAtLeast(1, 1) && length < 0 && !headOnly
-	if s.chunked && !c.gateway.config.Proxies.trusts(withoutPort(c.r.RemoteAddr)) {
+	if s.chunked && !c.acknowledged && !c.gateway.config.Proxies.trusts(withoutPort(c.r.RemoteAddr)) {
 		c.w.Header().Del("Connection")
 	}
 	deadline := c.deadline()

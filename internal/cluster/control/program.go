@@ -144,6 +144,17 @@ type Route struct {
 	Timeout time.Duration
 	// Atomic makes each request one transaction.
 	Atomic bool `cbor:",omitempty" json:",omitempty"`
+	// RequiresKey is for NeedsKey. A member of v0.8.0 drops it, so the route's process checks it too.
+	RequiresKey bool `cbor:",omitempty" json:",omitempty"`
+}
+
+// KeyRequiredText is the answer to a request that needs an idempotency key and has none.
+const KeyRequiredText = "this request needs an Idempotency-Key header, and nothing ran"
+
+// NeedsKey reports whether the route runs a request with this method only if it has an idempotency key.
+// The methods that HTTP calls safe never need one, so a mounted router's pages and preflights are served.
+func (r *Route) NeedsKey(method string) bool {
+	return r.RequiresKey && method != "GET" && method != "HEAD" && method != "OPTIONS" && method != "TRACE"
 }
 
 // Release is everything that is fixed for a version.

@@ -41,6 +41,8 @@ type conn struct {
 	idleSince time.Time
 	watcher   disconnectWatcher
 	afterPost bool
+	// answered counts the requests that the lane has finished.
+	answered int64
 
 	// blank is what all of its requests have in common.
 	blank *http.Request
@@ -157,6 +159,7 @@ func (c *conn) exchange() (keep, handedOver bool) {
 	c.watcher.allow(false)
 	keep = x.finish(returned)
 	if keep {
+		c.answered++
 		c.expectIdleness(x.respondedAt)
 	}
 	return keep, x.full != nil

@@ -22,6 +22,9 @@ type framingWatch struct {
 	hasEncoding, hasLength bool
 	// ambiguous is set by the goroutine that reads, and over once the last request has been served.
 	ambiguous, over atomic.Bool
+	// lowerCaseHost says how the first head spelt that name. It is for Acknowledge, since net/http keeps no spelling either.
+	lowerCaseHost atomic.Bool
+	pastFirstHead bool
 }
 
 func (f *framingWatch) see(p []byte) {
@@ -39,11 +42,13 @@ func (f *framingWatch) see(p []byte) {
 func (f *framingWatch) endLine(line []byte) {
 	switch {
 	case len(line) == 0 || string(line) == "\r":
-		f.hasEncoding, f.hasLength = false, false
+		f.hasEncoding, f.hasLength, f.pastFirstHead = false, false, true
 	case hasName(line, transferEncoding):
 		f.hasEncoding = true
 	case hasName(line, contentLength):
 		f.hasLength = true
+	case !f.pastFirstHead && bytes.HasPrefix(line, []byte("host:")):
+		f.lowerCaseHost.Store(true)
 	}
 	if f.hasEncoding && f.hasLength {
 		f.ambiguous.Store(true)

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/sleep"
@@ -67,6 +68,9 @@ type handover struct {
 	lingerUntil time.Time
 	// toldToEnd counts the latest HTTP/1 requests in a row that were each meant to be the last.
 	toldToEnd int
+	// earlier counts the requests that the lane answered, and owed is written before anything else.
+	earlier int64
+	owed    string
 }
 
 // secureHandover is how net/http learns that a handover has TLS.
@@ -116,7 +120,7 @@ func (c *conn) handOver(read string, first chan *borrowedWriter) *handover {
 	_ = c.SetReadDeadline(time.Now())
 	_ = c.watcher.join() // any other error comes again
 	_ = c.SetReadDeadline(time.Time{})
-	h := &handover{Conn: c.Conn, again: append([]byte(read), c.unread...), first: first}
+	h := &handover{Conn: c.Conn, again: append([]byte(read), c.unread...), first: first, earlier: c.answered}
 	h.taken, h.take = context.WithCancel(context.Background())
 	open := &c.server.open
 	h.closed = sync.OnceFunc(func() { open.Add(-1) })
@@ -138,11 +142,16 @@ func (s *Server) withHandover(ctx context.Context, conn net.Conn) context.Contex
 	if secure, ok := conn.(secureHandover); ok {
 		conn = secure.handover
 	}
-	return context.WithValue(ctx, handoverKey{}, conn)
+	var earlier int64
+	if h, ok := conn.(*handover); ok {
+		earlier = h.earlier
+	}
+	return context.WithValue(withRequestCount(ctx, earlier), handoverKey{}, conn)
 }
 
 // serveInFull is net/http's handler. A request that the lane runs must never run here too.
 func (s *Server) serveInFull(w http.ResponseWriter, r *http.Request) {
+	r.Context().Value(requestCountKey{}).(*atomic.Int64).Add(1)
 	h, ok := r.Context().Value(handoverKey{}).(*handover)
 	if ok && h.first != nil {
 		h.lend(w, r)
