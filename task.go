@@ -49,7 +49,7 @@ func (c TaskContract[A]) Name() string { return c.method.Name }
 //
 // An error that matches ErrUnknown means that the task may have been stored, once. After any other, it was not.
 func (c TaskContract[A]) Send(ctx context.Context, arg A, when ...SendOption) error {
-	var how table.Sending
+	how := table.Sending{Parent: TaskID(ctx)}
 	switch {
 	case c.method == nil:
 		return errors.New("this contract was not made by placewell.Task")
@@ -163,6 +163,7 @@ func BindCron[T any](c TaskContract[time.Time], schedule, zone string, run func(
 
 // TaskID returns the ID of the task that ctx works for, in any module, or "". Every attempt at
 // one task has the same ID and no other task has it, so it suits an outside system's idempotency key.
+// A task that runs again, and sends the same task as before, gives that the same ID as before.
 func TaskID(ctx context.Context) string {
 	id, _ := agent.TaskAttempt(ctx)
 	return id

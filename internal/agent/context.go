@@ -6,6 +6,7 @@ import (
 	"maps"
 
 	"github.com/placewell/placewell/internal/agent/spans"
+	"github.com/placewell/placewell/internal/agent/table"
 )
 
 // maxMetadata is how many bytes of keys and values a call may carry.
@@ -18,6 +19,8 @@ type metadata struct {
 	sampled bool
 	// holding has the only replicas of the processes that the calls have left, which may all be waiting for them.
 	holding onlyReplicas
+	// tally is nil unless it is the work of a task.
+	tally table.Tally
 }
 
 type metadataKey struct{}
@@ -43,7 +46,7 @@ func (md *metadata) size() (n int) {
 
 // WithMetadata returns a context whose calls carry value under key.
 func WithMetadata(ctx context.Context, key, value string) context.Context {
-	md := &metadata{values: map[string]string{}, holding: metadataOf(ctx).held()}
+	md := &metadata{values: map[string]string{}, holding: metadataOf(ctx).held(), tally: metadataOf(ctx).taskTally()}
 	maps.Copy(md.values, metadataOf(ctx).all())
 	md.values[key] = value
 	return context.WithValue(ctx, metadataKey{}, md)

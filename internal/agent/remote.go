@@ -103,7 +103,7 @@ func (s *scope) send(target route.Target, request []byte, room *buffer.Buffer, t
 		if !a.lease.valid() { // the router may have waited
 			return errNoLease
 		}
-		filled, err := conn.Call(ctx, opCall, request, room.B[:size])
+		filled, err := s.callOn(ctx, conn, request, room.B[:size])
 		if err == nil {
 			room.B = filled
 		}

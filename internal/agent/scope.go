@@ -236,6 +236,8 @@ func (f *frame) Value(key any) any {
 		return f.scope.metadata
 	case table.SessionKey:
 		return f.scope.agent.session
+	case table.TallyKey:
+		return f.scope.metadata.taskTally()
 	case txn.Key:
 		return f.scope.txn
 	case outcome.WitnessKey:

@@ -50,6 +50,9 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte) ([]byte, e
 			return nil, err
 		}
 	}
+	if stream := rpc.StreamOf(ctx); stream != nil && h.metadata != nil { // Only the calls of a task have one.
+		h.metadata.tally = &callersTally{stream: stream}
+	}
 	m := &a.methods[h.method]
 	var span spans.Span
 	if h.span != "" && program.Tracer != nil {

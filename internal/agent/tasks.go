@@ -118,7 +118,7 @@ func (a *Agent) attemptTask(ctx context.Context, e *versionState, m *method, kin
 	var served *frame
 	work := func(f *frame, replica *host.Replica) error {
 		served = f
-		f.scope.metadata = &metadata{values: map[string]string{attemptKey: t.ID + " " + strconv.Itoa(t.Attempts+1)}}
+		f.scope.metadata = &metadata{values: map[string]string{attemptKey: t.ID + " " + strconv.Itoa(t.Attempts+1)}, tally: new(table.LocalTally)}
 		setID(&f.scope.request.failures, t.ID)
 		body := func(ctx context.Context) error {
 			started = true

@@ -19,10 +19,15 @@ func isProtobuf(t reflect.Type) bool {
 	return t.NumField() > 0 && t.Field(0).Type.PkgPath() == protobufRuntime && t.Field(0).Type.Name() == "MessageState"
 }
 
+// IsProtobufScratch reports whether a field of a struct is the bookkeeping of a protobuf message, and no part of its value.
+func IsProtobufScratch(t reflect.Type, f reflect.StructField) bool {
+	return isProtobuf(t) && (f.Name == "state" || f.Name == "sizeCache")
+}
+
 func (c *compiler) emitProtobufField(p *program, message reflect.Type, f reflect.StructField, at uintptr, path string) error {
 	o := op{offset: at, typ: f.Type}
 	switch {
-	case f.Name == "state" || f.Name == "sizeCache":
+	case IsProtobufScratch(message, f):
 		o.code = opScratch
 	case f.Name == "extensionFields":
 		o.code, o.custom = opCustom, noExtensions(f.Type)

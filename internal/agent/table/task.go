@@ -3,10 +3,9 @@ package table
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	mathrand "math/rand/v2"
+	"math/rand/v2"
 	"reflect"
 	"time"
 
@@ -34,6 +33,8 @@ type Sending struct {
 	Due  func(now time.Time) time.Time
 	ID   string
 	Sent kv.Instant
+	// Parent is the ID of the task whose work this is, if it is one's.
+	Parent string
 }
 
 // Send stores a task. It returns at once if it is in a transaction.
@@ -63,15 +64,22 @@ func (o *operation) send(ctx context.Context, d *Declaration, argument any, how 
 	if err != nil {
 		return err
 	}
+	id, failed, err := o.taskID(ctx, d, argument, how)
+	if err != nil {
+		return err
+	}
 	t := queue.Task{
 		Space: d.schema.Name, State: queue.Waiting, Time: kv.InstantOf(now.Add(max(due.Sub(now), 0))),
-		ID: cmp.Or(how.ID, rand.Text()), Version: o.author.Version,
+		ID: id, Version: o.author.Version,
 		Sent: cmp.Or(how.Sent, max(kv.InstantOf(now), kv.ClockOf(store).Instant())),
 	}
 	// Any slot would do. Each that has tasks costs every poll a seek, so a shard gets them all in one.
 	if o.txn == nil {
-		t.Slot = store.Map().HomeSlot(mathrand.IntN(kv.Slots))
-		return kv.Enqueue(ctx, store, o.writer(), t.Key(), value)
+		t.Slot = store.Map().HomeSlot(rand.IntN(kv.Slots))
+		if err = kv.Enqueue(ctx, store, o.writer(), t.Key(), value); err != nil {
+			failed()
+		}
+		return err
 	}
 	t.Slot = store.Map().HomeSlot(o.txn.Slot()) // The write that commits then also resolves the task's lock.
 	return o.txn.Overwrite(ctx, o.writer(), t.Key(), value)

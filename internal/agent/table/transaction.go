@@ -39,10 +39,13 @@ func (o *operation) transact(ctx context.Context, work func(context.Context, *tx
 	if o.Origin != nil {
 		ctx = rpc.QueueAs(ctx, o.Origin)
 	}
-	scope, returned := txn.New(ctx, o.config.Store), false
+	scope, returned, mayHaveCommitted := txn.New(ctx, o.config.Store), false, false
 	defer func() {
 		if !returned {
 			_ = scope.Abort(outcome.ErrPanicked) // The panic goes on.
+		}
+		if !mayHaveCommitted {
+			tellTally(ctx, TallyChange{Kind: ReturnTxnsNumbers, Txn: scope.ID()})
 		}
 		scope.Conclude(returned && err == nil)
 	}()
@@ -56,8 +59,10 @@ func (o *operation) transact(ctx context.Context, work func(context.Context, *tx
 		return errors.Join(scope.Abort(err), ctx.Err())
 	}
 	if err := scope.Commit(ctx, o.writer(), result == nil); err != nil {
+		mayHaveCommitted = errors.Is(err, outcome.ErrUnknown)
 		return outcome.Note(ctx, err)
 	}
+	mayHaveCommitted = result == nil
 	return result
 }
 

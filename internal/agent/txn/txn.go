@@ -127,6 +127,9 @@ func newBranch(ctx context.Context, store kv.Store, id kv.Txn, left time.Duratio
 	return &b.root
 }
 
+// ID returns the transaction's, which is never 0.
+func (s *Scope) ID() uint64 { return s.id.ID }
+
 // Slot returns the slot in which the transaction is decided.
 func (s *Scope) Slot() int { return s.id.Slot }
 

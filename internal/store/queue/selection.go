@@ -99,12 +99,16 @@ func lookLatest(ctx context.Context, store kv.Store) (latest Page, _ error) {
 // Each visits each selected task once, until visit returns false.
 func (s Selection) Each(ctx context.Context, store kv.Store, visit func(Task) bool) error {
 	sources, err := s.sources(ctx, &oneGeneration{Store: store})
-	mayRecur := map[string]bool{}
+	type sending struct { // A task that its parent has sent again has the same ID.
+		id   string
+		sent kv.Instant
+	}
+	mayRecur := map[sending]bool{}
 	for more := true; len(sources) > 0 && more && err == nil; sources = sources[1:] {
 		err = sources[0](func(t Task) bool {
-			more = mayRecur[t.ID] || visit(t)
+			more = mayRecur[sending{t.ID, t.Sent}] || visit(t)
 			if len(sources) > 1 {
-				mayRecur[t.ID] = true
+				mayRecur[sending{t.ID, t.Sent}] = true
 			}
 			return more
 		})
@@ -114,7 +118,7 @@ func (s Selection) Each(ctx context.Context, store kv.Store, visit func(Task) bo
 
 // Drop deletes the selected tasks, and returns how many it found.
 func (s Selection) Drop(ctx context.Context, store kv.Store) (int, error) {
-	return s.apply(ctx, store, never, func(t Task) (found bool, err error) {
+	return s.apply(ctx, store, func(Task) bool { return false }, func(t Task) (found bool, err error) {
 		for t.Revision != 0 && !found && err == nil { // A sweep may rewrite it meanwhile.
 			t.Record, found, err = store.Swap(ctx, kv.Write{Key: t.Key(), If: t.Revision, Delete: true})
 		}
@@ -130,12 +134,15 @@ func (s Selection) Retry(ctx context.Context, store kv.Store, version uint64) (i
 		return 0, err
 	}
 	now := max(page.Instant, page.Began) + 1
-	return s.apply(ctx, store, now, func(t Task) (bool, error) {
+	// Each gets its own date, since two records with one ID and date would have one name once they are claimed.
+	var dates atomic.Uint64
+	isRetried := func(t Task) bool { return now <= t.Sent && t.Sent <= now+kv.Instant(dates.Load()) }
+	return s.apply(ctx, store, isRetried, func(t Task) (bool, error) {
 		if t.State == Running {
 			return false, nil
 		}
 		again := t
-		again.State, again.Time, again.Sent = Waiting, now, now
+		again.State, again.Time, again.Sent = Waiting, now, now+kv.Instant(dates.Add(1))
 		again.Version, again.Attempts = version, 0
 		if t.State == Waiting {
 			again.Time = max(now, t.Time+1)
@@ -147,14 +154,14 @@ func (s Selection) Retry(ctx context.Context, store kv.Store, version uint64) (i
 // A tally counts the tasks that a change has found as they were read, and those that it has not.
 type tally struct{ changed, missed atomic.Int64 }
 
-// apply leaves out the tasks that were sent at the instant own. The caller has retried those, and they have failed again already.
-func (s Selection) apply(ctx context.Context, store kv.Store, own kv.Instant, change func(Task) (found bool, _ error)) (int, error) {
+// apply leaves out the tasks that are the caller's own. It has retried those, and they have failed again already.
+func (s Selection) apply(ctx context.Context, store kv.Store, isOwn func(Task) bool, change func(Task) (found bool, _ error)) (int, error) {
 	var count tally
 	store = &oneGeneration{Store: store}
 	for pass := 1; ; pass++ {
 		sources, err := s.sources(ctx, store)
 		for ; len(sources) > 0 && err == nil; sources = sources[1:] {
-			err = count.apply(ctx, sources[0], own, change)
+			err = count.apply(ctx, sources[0], isOwn, change)
 		}
 		changed, missed := int(count.changed.Load()), count.missed.Swap(0)
 		switch {
@@ -167,11 +174,11 @@ func (s Selection) apply(ctx context.Context, store kv.Store, own kv.Instant, ch
 	}
 }
 
-func (c *tally) apply(ctx context.Context, tasks source, own kv.Instant, change func(Task) (found bool, _ error)) error {
+func (c *tally) apply(ctx context.Context, tasks source, isOwn func(Task) bool, change func(Task) (found bool, _ error)) error {
 	writes, unfailed := errgroup.WithContext(ctx)
 	writes.SetLimit(kv.MaxQueueRange)
 	err := tasks(func(t Task) bool {
-		if t.Sent == own {
+		if isOwn(t) {
 			return true
 		}
 		writes.Go(func() error {
