@@ -57,8 +57,7 @@ func (id *identity) decide(err error) error {
 	}
 	result.Outcome = relay.Aborted
 	q.reply.Answer = relay.Answer{Result: result}
-	book.Abort(q.attempt, q.reply.Decision, q.version.number, q.reply.Append(nil))
-	return nil
+	return book.Abort(q.attempt, q.reply.Decision, q.version.number, q.reply.Append(nil))
 }
 
 func (q *request) abortedBy(cause error, retryable bool) relay.Result {

@@ -1,12 +1,17 @@
 package gateway
 
 import (
+	"context"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/memory"
+	"github.com/placewell/placewell/internal/transport/relay"
 )
 
 func newAtomicRig(t *testing.T, handler http.HandlerFunc) *overlapRig {
@@ -59,5 +64,36 @@ func TestAProcessThatIsCutOffCannotCommitWhatItsGatewayCalledAborted(t *testing.
 	}
 	if !seen["aborted aborted"] || !seen["unknown done"] {
 		t.Errorf("the abort did not both win and lose its race: %v", seen)
+	}
+}
+
+// downForSteps is a shard that stops taking steps once it is told to.
+type downForSteps struct {
+	kv.Store
+	down atomic.Bool
+}
+
+func (s *downForSteps) Step(ctx context.Context, w kv.Write, step kv.Step) (kv.Answer, error) {
+	if s.down.Load() {
+		return kv.Answer{}, outcome.Refused("no leader")
+	}
+	return s.Store.Step(ctx, w, step)
+}
+
+func TestAGatewaySaysAbortedOnlyOnceThatIsStored(t *testing.T) {
+	for _, ending := range []relay.Outcome{relay.Done, relay.Aborted} {
+		synctest.Test(t, func(t *testing.T) {
+			shard := &downForSteps{Store: memory.New()}
+			r := newRigWithCallers(t, func(http.ResponseWriter, *http.Request) {
+				if shard.down.Store(true); ending != relay.Done {
+					panic(relay.Result{Outcome: ending})
+				}
+			}, "", func(r *rig) { r.program.Routes[1].Atomic, r.store.Store = true, shard })
+			first := r.post("/only", "", keyHeader, "k").Header().Get(OutcomeHeader)
+			shard.down.Store(false)
+			if retry := r.post("/only", "", keyHeader, "k").Header().Get(OutcomeHeader); first != "unknown" || retry != "aborted" {
+				t.Errorf("a request that its process ended as %d was told %s, and then %s", ending, first, retry)
+			}
+		})
 	}
 }

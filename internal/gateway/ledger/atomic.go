@@ -50,14 +50,14 @@ func parseDecision(store kv.Store, encoded []byte) (d kv.Decision, _ error) {
 	return d, in.End()
 }
 
-// commitError says what became of a commit whose outcome was unknown, given the record from after the transaction's end.
-func (a *Attempt) commitError(r kv.Record, unknown error) error {
+// commitError says what became of a commit that has given an error, given the record from after the transaction's end.
+func (a *Attempt) commitError(r kv.Record, cause error) error {
 	found, _ := decodeEntry(r.Value) // One that cannot be read is no attempt's.
 	switch {
 	case found.attempt != a.goal.attempt, len(found.answer) == 0:
-		return unknown
+		return asUnknown(cause)
 	case found.isAtomicClaim():
-		return fmt.Errorf("%w: %s", outcome.ErrAborted, unknown.Error())
+		return fmt.Errorf("%w: %s", outcome.ErrAborted, cause.Error())
 	}
 	return nil
 }

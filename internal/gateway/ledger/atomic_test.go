@@ -151,8 +151,7 @@ func begin(ctx context.Context, l *Ledger, fingerprint Fingerprint) (*Attempt, V
 func TestAnAbortIsStoredOnceTheStoreIsBack(t *testing.T) {
 	withBooking(t, func(_ *testing.T, b *booking) {
 		b.downUntil = time.Now().Add(1500 * time.Millisecond)
-		b.ledger.Abort(b.attempt, AppendDecision(nil, b, &kv.Decision{Keys: []kv.Key{bookingRecord}}), 1, abortedAnswer)
-		time.Sleep(3 * time.Second)
+		must.Pass(b.t, b.ledger.Abort(b.attempt, AppendDecision(nil, b, &kv.Decision{Keys: []kv.Key{bookingRecord}}), 1, abortedAnswer))
 		b.wantEnd(false)
 	})
 }
@@ -170,10 +169,12 @@ func (s *stoppedShard) Step(ctx context.Context, w kv.Write, step kv.Step) (kv.A
 	return s.Store.Step(ctx, w, step)
 }
 
-func TestNoGatewaySaysRunningOnceOneHasSaidAborted(t *testing.T) {
+func TestAnAbortThatCannotBeStoredIsUnknownUntilTheShardReturns(t *testing.T) {
 	withBooking(t, func(t *testing.T, b *booking) {
 		b.downUntil = time.Now().Add(time.Hour)
-		b.ledger.Abort(b.attempt, nil, 1, abortedAnswer)
+		if err := b.ledger.Abort(b.attempt, nil, 1, abortedAnswer); !errors.Is(err, outcome.ErrUnknown) || errors.Is(err, outcome.ErrRefused) {
+			t.Errorf("the abort gave %v", err)
+		}
 		other := New(&stoppedShard{booking: b}, Retention{})
 		defer other.Close()
 		if _, v, err := begin(t.Context(), other, Fingerprint{1}); err != nil || v.Standing != Answered || !bytes.Equal(v.Answer, abortedAnswer) {

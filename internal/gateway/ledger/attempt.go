@@ -69,6 +69,11 @@ func (a *Attempt) release() {
 func (a *Attempt) next() kv.Write {
 	w := kv.Write{Key: a.key, If: a.revision, Expiry: a.expiry}
 	w.Value, w.Expiry.TrimTo = a.goal.encode()
+	if a.goal.isAtomicClaim() {
+		// The claim's answer may have to stand, and its retention then counts from the end of the request.
+		w.Expiry.TrimAfter += kv.MaxTxnTime + storeRetryTimeout
+		w.Expiry.DeleteAfter += kv.MaxTxnTime + storeRetryTimeout
+	}
 	if len(a.goal.links) > 0 {
 		// A retry reaches a later hop only through this redirect, and that hop may be settled much later.
 		w.Expiry.TrimAfter = w.Expiry.DeleteAfter

@@ -19,30 +19,28 @@ func (a *Attempt) MakeAtomic() {
 	a.txn = kv.NewTxn(a.key.Slot(), a.goal.attempt)
 }
 
+// Invariant: a gateway says that a request has aborted only once the store has ended its transaction, as it says that one
+// is done only once the store has its answer. Until then a retry could find the transaction pending, since a shard's
+// clock stands still while the shard is down. So what a key has been told never goes back, whatever any clock says.
+
 // Commit is Settle for an atomic attempt. It stores the answer in the write that decides the
 // transaction. An error matches either outcome.ErrAborted or outcome.ErrUnknown.
 func (l *Ledger) Commit(a *Attempt, decision []byte, version uint64, answer []byte, links ...Digest) error {
+	ctx := l.newWriteContext(&l.life, storeRetryTimeout)
+	defer ctx.finish()
 	d, err := parseDecision(l.store, decision)
 	if err != nil {
-		return fmt.Errorf("%w: its decision has %w", outcome.ErrAborted, err)
+		return l.learnDecision(ctx, a, nil, fmt.Errorf("its decision has %w", err))
 	}
 	a.settle(version, answer, links...)
 	d.Version, d.Writes = version, []kv.Write{a.next()}
-	ctx := l.newWriteContext(&l.life, storeRetryTimeout)
-	defer ctx.finish()
 	if a.answerPosted && l.readDecision(ctx, a) == nil {
 		return nil // Only the receipt was late, as all are when a shard stalls.
 	}
-	switch err := a.txn.Commit(ctx, l.store, d); {
-	case err == nil:
-		return nil
-	case errors.Is(err, outcome.ErrUnknown):
-		return l.learnDecision(ctx, a, err)
-	case a.answerPosted:
-		return l.learnDecision(ctx, a, outcome.Unknown("%s", err.Error()))
-	default:
-		return fmt.Errorf("%w: %s", outcome.ErrAborted, err.Error())
+	if err := a.txn.Commit(ctx, l.store, d); err != nil {
+		return l.learnDecision(ctx, a, d.Keys, err)
 	}
+	return nil
 }
 
 // Recall aborts an atomic attempt whose claim was posted and whose process was lost, since that may yet post its commit.
@@ -53,7 +51,7 @@ func (l *Ledger) Recall(a *Attempt) (aborted bool) {
 	if !errors.Is(l.readDecision(ctx, a), outcome.ErrAborted) {
 		return false
 	}
-	return errors.Is(l.learnDecision(ctx, a, outcome.ErrUnknown), outcome.ErrAborted)
+	return errors.Is(l.learnDecision(ctx, a, nil, outcome.ErrUnknown), outcome.ErrAborted)
 }
 
 // readDecision is commitError for the record as it is now. An error is final only once the transaction has ended.
@@ -65,51 +63,70 @@ func (l *Ledger) readDecision(ctx context.Context, a *Attempt) error {
 	return a.commitError(r, outcome.ErrUnknown)
 }
 
-// learnDecision finds out what became of a commit whose outcome was unknown. Once it has aborted the transaction, the record is final.
-func (l *Ledger) learnDecision(ctx context.Context, a *Attempt, cause error) error {
-	for backoff := newBackoff(); sleep.For(ctx, backoff.Next()); {
-		if a.txn.Abort(ctx, l.store, nil) != nil {
-			continue
+// learnDecision finds out what became of a commit that has given an error. Once it has aborted the transaction, the record is final.
+func (l *Ledger) learnDecision(ctx context.Context, a *Attempt, locked []kv.Key, cause error) error {
+	for backoff := newBackoff(); ; {
+		if a.txn.Abort(ctx, l.store, locked) == nil {
+			if r, err := l.store.Get(ctx, a.key); err == nil {
+				return a.commitError(r, cause)
+			}
 		}
-		if r, err := l.store.Get(ctx, a.key); err == nil {
-			return a.commitError(r, cause)
+		if !sleep.For(ctx, backoff.Next()) {
+			return l.abortBehind(a, locked, cause)
 		}
 	}
-	return cause
 }
 
-// Abort ends an atomic attempt that will not be committed. It frees the keys of the decision, which may be nil,
-// and stores an answer that says why. If the store stays out of reach, the transaction expires, and the claim's own answer stands.
-func (l *Ledger) Abort(a *Attempt, decision []byte, version uint64, answer []byte) {
-	d, _ := parseDecision(l.store, decision) // A key that is not locked does no harm.
-	a.settle(version, answer)
-	discard := kv.Decision{Keys: d.Keys, Writes: []kv.Write{a.next()}, Discard: true}
-	// The client is told only once the abort is stored, or a retry would find the transaction overdue. The last second is for the gateways' clocks.
-	left := min(max(timeLeft(a.txn), 0), kv.MaxTxnTime)
-	l.endBehind(left+releaseWait, func(limit time.Duration) {
+// abortBehind returns an unknown outcome, and goes on trying to end the transaction, so that its locks do not outlast the outage.
+func (l *Ledger) abortBehind(a *Attempt, locked []kv.Key, cause error) error {
+	l.endBehind(0, func(limit time.Duration) {
 		ctx := l.newWriteContext(&l.life, limit)
 		defer ctx.finish()
-		for backoff := newBackoff(); ; {
-			err := a.txn.Commit(ctx, l.store, discard)
-			if err == nil || errors.Is(err, kv.ErrAborted) || !sleep.For(ctx, backoff.Next()) {
+		for backoff := newBackoff(); sleep.For(ctx, backoff.Next()); {
+			if a.txn.Abort(ctx, l.store, locked) == nil {
 				return
 			}
 		}
 	})
+	return asUnknown(cause)
 }
 
-func timeLeft(t kv.Txn) time.Duration {
-	return kv.MaxTxnTime - time.Since(time.UnixMicro(int64(t.Born)))
+// asUnknown keeps only the text of a cause that is not unknown already, since that may be a refusal.
+func asUnknown(cause error) error {
+	if errors.Is(cause, outcome.ErrUnknown) {
+		return cause
+	}
+	return outcome.Unknown("%s", cause.Error())
 }
 
-// abortIfOverdue ends a claim's transaction once its time is up by the wall clock, since its client may have been told
-// that it aborted. The shard's own clock stands still while the shard is down. A wrong clock can only cost an abort.
+// Abort ends an atomic attempt that will not be committed. It frees the keys of the decision, which may be nil, and tries to
+// store an answer that says why. Otherwise the claim's own answer stands. An error matches outcome.ErrUnknown.
+func (l *Ledger) Abort(a *Attempt, decision []byte, version uint64, answer []byte) error {
+	ctx := l.newWriteContext(&l.life, storeRetryTimeout)
+	defer ctx.finish()
+	d, _ := parseDecision(l.store, decision) // A key that is not locked does no harm.
+	a.settle(version, answer)
+	discard := kv.Decision{Keys: d.Keys, Writes: []kv.Write{a.next()}, Discard: true}
+	for backoff := newBackoff(); ; {
+		err := a.txn.Commit(ctx, l.store, discard)
+		if err == nil || a.txn.Abort(ctx, l.store, d.Keys) == nil {
+			return nil
+		}
+		if !sleep.For(ctx, backoff.Next()) {
+			return l.abortBehind(a, d.Keys, fmt.Errorf("store the abort: %w", err))
+		}
+	}
+}
+
+// abortIfOverdue ends a claim's transaction once its time is up by the wall clock, so that a retry after an outage need not
+// wait for the shard's clock. No answer depends on it, and a wrong clock can only cost an abort.
 func abortIfOverdue(ctx context.Context, store kv.Store, key kv.Key, found entry) error {
 	if !found.isAtomicClaim() {
 		return nil
 	}
 	row, err := store.Get(ctx, kv.Txn{Slot: key.Slot(), ID: found.attempt}.Key())
-	if t := kv.ReadTxn(new(field.Read(row.Value))); err == nil && t.ID == found.attempt && timeLeft(t) < 0 {
+	t := kv.ReadTxn(new(field.Read(row.Value)))
+	if err == nil && t.ID == found.attempt && time.Since(time.UnixMicro(int64(t.Born))) > kv.MaxTxnTime {
 		return t.Abort(ctx, store, nil)
 	}
 	return err
