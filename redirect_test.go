@@ -56,22 +56,25 @@ func TestWorkBeforeAPermanentRedirectIsNotRepeatedAtTheOtherHost(t *testing.T) {
 	}
 }
 
-func TestWorkAfterAPermanentRedirectToTheSamePathIsRefused(t *testing.T) {
+func TestWorkOutsideTheStoreIsNotRepeatedAfterAPermanentRedirect(t *testing.T) {
 	notes := state.NewTable[int]("redirect-notes")
-	detached := make(chan context.Context, 1)
-	front := placewell.Define("front", placewell.New[empty], placewell.Route("/", func(_ *empty, w http.ResponseWriter, r *http.Request) {
-		detached <- context.WithoutCancel(r.Context())
-		http.Redirect(w, r, "http://b.example/same", http.StatusPermanentRedirect)
+	runs := make(chan context.Context, 3) // Each stands for a write to a database of the program's own.
+	front := placewell.Define("front", placewell.New[empty], placewell.Route("/fee", func(_ *empty, w http.ResponseWriter, r *http.Request) {
+		runs <- context.WithoutCancel(r.Context())
+		http.Redirect(w, r, "http://b.example/fee", http.StatusPermanentRedirect)
 	}))
 	p := placewelltest.Start(t, placewelltest.Together, placewelltest.Config{Modules: []placewell.Module{front}})
-	for path, refused := range map[string]bool{"/same": true, "/other": false} {
-		request := must.Get(http.NewRequest(http.MethodPut, p.URL+path, nil))
-		request.Header.Set("Idempotency-Key", path)
+	for _, hop := range []struct {
+		host   string
+		status int
+	}{{"a.example", 308}, {"a.example", 308}, {"b.example", 422}} {
+		request := must.Get(http.NewRequest(http.MethodPut, p.URL+"/fee", nil))
+		request.Host, request.Header["Idempotency-Key"] = hop.host, []string{"one"}
 		response, err := http.DefaultTransport.RoundTrip(request)
 		must.Pass(t, err)
-		response.Body.Close()
-		if err := notes.Put(<-detached, path, 1); placewell.Retryable(err) != refused {
-			t.Errorf("a write after the redirect of %s gave %v", path, err)
+		if response.Body.Close(); len(runs) != 1 || response.StatusCode != hop.status {
+			t.Errorf("one key has run %d times, and %s answers %s", len(runs), hop.host, response.Status)
 		}
 	}
+	must.Pass(t, notes.Put(<-runs, "k", 1)) // The one run may go on after its answer.
 }

@@ -162,6 +162,8 @@ func (q *request) replay(found hop) {
 	switch answer, err := relay.DecodeAnswer(verdict.Answer); {
 	case verdict.Standing == ledger.Running:
 		q.tell(errRunning)
+	case found.circular:
+		q.tell(errCircular)
 	case verdict.Standing == ledger.Mismatch && found.sameCaller:
 		q.tell(errOtherRequest)
 	case verdict.Standing == ledger.Mismatch:

@@ -94,6 +94,11 @@ var (
 		text: "this key was used with another method, URL or body, and that request may have run; " +
 			"to retry it, send it unchanged: under another key it could run twice",
 	}
+	errCircular = notice{
+		outcome: mismatch, status: http.StatusUnprocessableEntity, differs: "credentials",
+		text: "the request with this key has run, and was redirected to its own path, where it cannot run again; " +
+			"send such requests straight to the final URL, and check this one's effect first: under another key it could run twice",
+	}
 	errOtherEncoding = notice{
 		outcome: mismatch, status: http.StatusUnprocessableEntity, differs: "credentials",
 		text: "the request with this key has run, and its answer is in an encoding that this retry does not accept; " +

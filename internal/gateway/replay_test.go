@@ -102,30 +102,63 @@ func TestValidatorsMayChangeUnlessTheAnswerDependsOnThem(t *testing.T) {
 	r.expectRuns(2)
 }
 
-func TestOnlyARepeatableMethodFollowsARedirectToItsCanonicalHost(t *testing.T) {
-	for _, hosts := range [][2]string{{"acme.example", "www.acme.example"}, {"127.0.0.1", "localhost"}} {
-		first, canonical := "http://"+hosts[0]+"/app/order/", "http://"+hosts[1]+"/app/order/"
-		for method, runs := range map[string]int32{"PUT": 2, "DELETE": 2, "POST": 1, "PATCH": 1} {
-			r := newRig(t, func(w http.ResponseWriter, r *http.Request) {
-				if r.Host != hosts[1] {
-					http.Redirect(w, r, canonical, http.StatusMovedPermanently)
+// expectCircular checks that a request is told not to follow its redirect.
+func (r *rig) expectCircular(w *httptest.ResponseRecorder) {
+	r.t.Helper()
+	if r.expectWithheld(w, "credentials"); !strings.Contains(w.Body.String(), "straight to the final URL") {
+		r.t.Errorf("the second hop is told %q", w.Body)
+	}
+}
+
+func TestAKeyedRequestCannotFollowARedirectToItsOwnPath(t *testing.T) {
+	for _, c := range []struct {
+		first, location string
+		// next and nextHeaders are how the second hop arrives.
+		next        string
+		nextHeaders []string
+	}{
+		{"http://acme.example", "http://WWW.acme.example:80", "http://www.acme.example", nil},
+		{"http://127.0.0.1", "//localhost", "http://localhost", nil},
+		{"http://127.0.0.1:8001", "http://127.0.0.1:8002", "http://127.0.0.1:8002", nil},
+		{"http://acme.example", "https://acme.example", "https://acme.example", nil},
+		{"http://acme.example", "https://acme.example", "http://acme.example", []string{"X-Forwarded-Proto", "https"}},
+		{"http://127.0.0.1", "https://acme.example", "http://127.0.0.1", []string{"Forwarded", "host=acme.example;proto=https"}},
+	} {
+		for _, method := range []string{"PUT", "DELETE", "POST", "PATCH", "GET"} {
+			for _, status := range []int{301, 302, 303, 307, 308} {
+				r := newRig(t, func(w http.ResponseWriter, r *http.Request) { http.Redirect(w, r, c.location+r.URL.Path, status) })
+				first, next := c.first+"/app/order/", c.next+"/app/order/"
+				for range 2 {
+					r.expect(r.send(method, first, "", keyHeader, "k"), status, "done")
+					r.expectCircular(r.send(method, next, "", append(c.nextHeaders, keyHeader, "k")...))
 				}
-			})
-			r.expect(r.send(method, first, "", keyHeader, "k"), 301, "done")
-			r.expectWithheld(r.send(method, first, "", keyHeader, "k", "Authorization", "new"), "credentials")
-			for range 2 {
-				r.expect(r.send(method, first, "", keyHeader, "k"), 301, "done")
-				if w := r.send(method, canonical, "", keyHeader, "k"); (w.Code == http.StatusOK) != (runs == 2) {
-					t.Errorf("%s %s got %d", method, canonical, w.Code)
-				}
+				r.expectWithheld(r.send(method, first, "", keyHeader, "k", "Authorization", "new"), "credentials")
+				r.expectCircular(r.send(method, next, "other", append(c.nextHeaders, keyHeader, "k", "Authorization", "new")...))
+				r.expectRuns(1)
 			}
-			r.expectWithheld(r.send(method, canonical, "", keyHeader, "k", "Authorization", "new"), "credentials")
-			r.expectRuns(runs)
 		}
 	}
 }
 
-func TestTwoHostsThatRedirectToEachOtherEachRunOnce(t *testing.T) {
+func TestARedirectThatOnlySetsACookieDoesNotGoRoundInACircle(t *testing.T) {
+	for _, status := range []int{http.StatusTemporaryRedirect, http.StatusSeeOther} {
+		r := newRig(t, func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Set-Cookie", "seen=1")
+			http.Redirect(w, r, "http://example.com"+r.URL.Path, status)
+		})
+		for range 2 {
+			r.expect(r.post("/app/order/", "", keyHeader, "k"), status, "done")
+		}
+		if w := r.post("/app/order/", "", keyHeader, "k", "Cookie", "seen=1"); status == http.StatusSeeOther {
+			r.expect(w, status, "done") // It is a retry, since a GET would have followed.
+		} else {
+			r.expectCircular(w)
+		}
+		r.expectRuns(1)
+	}
+}
+
+func TestTwoHostsThatRedirectToEachOtherRunOnce(t *testing.T) {
 	other := map[string]string{"a.example": "b.example", "b.example": "a.example"}
 	r := newRig(t, func(w http.ResponseWriter, r *http.Request) {
 		http.Redirect(w, r, "http://"+other[r.Host]+r.URL.Path, http.StatusPermanentRedirect)
@@ -135,5 +168,5 @@ func TestTwoHostsThatRedirectToEachOtherEachRunOnce(t *testing.T) {
 			r.send(http.MethodDelete, "http://"+host+"/app/order/", "", keyHeader, "k", "Authorization", token)
 		}
 	}
-	r.expectRuns(2)
+	r.expectRuns(1)
 }

@@ -10,3 +10,6 @@ No other method gets this. Nothing tells that hop from a retry that is sent to t
 **Cost.** 12 bytes in such a redirect's record.
 
 **Tests.** `TestOnlyARepeatableMethodFollowsARedirectToItsCanonicalHost` and `TestTwoHostsThatRedirectToEachOtherEachRunOnce`.
+
+**Withdrawn.** That second run [could repeat work](redirected-put-runs-again.md#the-exception-is-gone). The second hop now gets a 422 that says what to do, and does not loop.
+Those two tests are replaced by `TestAKeyedRequestCannotFollowARedirectToItsOwnPath` and `TestTwoHostsThatRedirectToEachOtherRunOnce`.

@@ -23,4 +23,15 @@ A write with a context that is not the request's, such as that of `open`, is uns
 The gateway must either run the second hop or not, and has the same evidence in both histories, so one of the two promises breaks. Asking the program to declare its canonical host would be a new feature, and that
 case would fail until it did. The second history is also the one that misuses HTTP: a 308 asks for the same request again, and a client without a key would repeat the work too.
 
-**Expected failure.** `TestWorkOutsideTheStoreIsNotRepeatedAfterAPermanentRedirect` shows the second run of work that the runtime cannot see. It did so in 20 of 20 runs with the race detector, beside a CPU load.
+## The exception is gone
+
+Three fixes had each left a narrower hole, and this last one could not be closed. So the choice above was made the other way: a keyed request never runs again at another host.
+A request that is refused can be sent to the right URL, and a charge that was made twice cannot be taken back.
+
+- **Fix:** The link for the second run, the trailer, the process's record of what a handler had done, and the refusal of work after a redirect are deleted. A redirect of a request's own path to another scheme, host or port now stores a
+  link for that origin, and a request that arrives there gets a 422 which says to send it to the final URL. So does one that follows a 307 or 308 to its own URL with the cookie that this has set.
+- **What the first prototype missed:** It only deleted the exception. Where both hosts count as one site, as `127.0.0.1` and `localhost` do, the second hop matched the first, got its redirect again, and went round until its client gave up.
+- **Cost:** A keyed `PUT` or `DELETE` can no longer follow a redirect to its canonical host. A true retry that is sent to the host of the `Location` gets the 422 too.
+  The origin is what the request and its proxies say. Behind a proxy that ends TLS and reports no scheme, a redirect to `https` is replayed until the client gives up, as it would loop without a key. Nothing runs twice.
+- **Tests:** `TestWorkOutsideTheStoreIsNotRepeatedAfterAPermanentRedirect` was the expected failure, and now asserts one run. `TestAKeyedRequestCannotFollowARedirectToItsOwnPath` and `TestARedirectThatOnlySetsACookieDoesNotGoRoundInACircle` are new.
+  All three were seen to fail without the fix. The three tests of refused work after a redirect are deleted with their rule. The case `keyed-delete-loops-at-301` asks for the second run, so it is outdated.
