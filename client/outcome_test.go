@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -15,7 +16,6 @@ import (
 
 	"github.com/placewell/placewell/client"
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 func TestAnotherRequestsOutcomeIsNotThisOnes(t *testing.T) {
@@ -80,16 +80,48 @@ func (p pausing) RoundTrip(r *http.Request) (*http.Response, error) {
 	return p.silence.RoundTrip(r)
 }
 
-func TestAClientsTimeoutIsUnknownAfterAPause(t *testing.T) {
+func TestARequestMayHaveRunIfItsClientTimesOutInAPause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &http.Client{Transport: &client.Transport{Base: pausing{}}, Timeout: time.Second}
 		_, err := c.Post("http://gateway.example/book", "", strings.NewReader("x")) //nolint:bodyclose // there is no response
-		if err == nil || errors.Is(err, client.ErrRefused) || errors.Is(err, client.ErrAborted) {
-			t.Fatalf("got %v", err)
+		if _, ours := errors.AsType[*client.Error](err); err == nil || ours || !client.MayHaveRun(err) {
+			t.Errorf("want the client's own timeout, which may have run, and got %v", err)
 		}
-		if errors.Is(err, client.ErrUnknown) {
-			err = nil
-		}
-		knownbug.Expect(t, "client-timeout-hides-unknown", err)
 	})
+}
+
+func TestOnlyAProofSaysThatARequestHasNotRun(t *testing.T) {
+	post := func(ctx context.Context, handler http.HandlerFunc) error {
+		server := httptest.NewServer(handler)
+		defer server.Close()
+		request := must.Get(http.NewRequestWithContext(ctx, http.MethodPost, server.URL, nil))
+		_, err := (&http.Client{Transport: &client.Transport{Patience: time.Millisecond}}).Do(request) //nolint:bodyclose // it is closed after an error
+		if err == nil {
+			t.Fatal("the request did not fail")
+		}
+		return err
+	}
+	refused := post(t.Context(), answering(503, "", outcome, "refused"))
+	redirected := post(t.Context(), answering(307, "", outcome, "done", "Location", "/again"))
+	cancelled, cancel := context.WithCancelCause(t.Context())
+	for name, c := range map[string]struct {
+		err  error
+		want bool
+	}{
+		"a refusal":                {refused, false},
+		"a wrapped refusal":        {fmt.Errorf("booking: %w", refused), false},
+		"an abort":                 {post(t.Context(), answering(409, "", outcome, "aborted", "Placewell-Retryable", "true")), false},
+		"an unknown outcome":       {post(t.Context(), answering(504, "", outcome, "unknown")), true},
+		"too many redirects":       {redirected, true},
+		"a malformed redirect":     {post(t.Context(), answering(307, "", outcome, "done", "Location", "http://[")), true},
+		"a refusal and some other": {errors.Join(refused, redirected), true},
+		"another request's refusal": {post(cancelled, func(_ http.ResponseWriter, r *http.Request) {
+			cancel(refused)
+			<-r.Context().Done()
+		}), true},
+	} {
+		if client.MayHaveRun(c.err) != c.want {
+			t.Errorf("MayHaveRun of %s is %t: %v", name, !c.want, c.err)
+		}
+	}
 }

@@ -5,9 +5,8 @@
 //	c := &http.Client{Transport: &client.Transport{}}
 //	response, err := c.Post("https://api.example.com/orders", "application/json", order)
 //
-// A response is final. An error matches ErrRefused if nothing ran, ErrAborted if an Atomic route wrote nothing,
-// and otherwise ErrUnknown. An http.Client's own Timeout may replace that error, so treat one that matches
-// none of the three as unknown. Bodies are held in memory, so use a plain transport to stream uploads.
+// A response is final. An error means that the request may have run, unless it proves otherwise: ask MayHaveRun.
+// Bodies are held in memory, so use a plain transport to stream uploads.
 package client
 
 import (
@@ -48,19 +47,33 @@ const (
 	longestPause = 2 * time.Second
 )
 
-// Each error of a Transport matches one of these, which are those of packages placewell and state.
+// The errors that prove that a request had no effect. They are those of packages placewell and state.
 var (
 	// ErrRefused means that no attempt ran anything.
 	ErrRefused = outcome.ErrRefused
-	// ErrUnknown means that the request may have run: at most once, if it had a key.
-	// That includes a key that was used with other credentials, and any failure to
-	// follow the redirect of a request with a key.
-	ErrUnknown = outcome.ErrUnknown
 	// ErrAborted means that the request's route is Atomic, and that a conflict or a fault kept its
 	// transaction from writing anything. To try again, send it with a new key. The Transport does not,
 	// since the handler may have run, and may have had effects outside its transaction.
 	ErrAborted = outcome.ErrAborted
 )
+
+// ErrUnknown matches each other error of a Transport. It is that of package placewell.
+//
+// Deprecated: Use MayHaveRun. An http.Client makes errors of its own, as when its Timeout
+// has passed, so an error that does not match ErrUnknown does not show that nothing ran.
+var ErrUnknown = outcome.ErrUnknown
+
+// MayHaveRun reports whether the request that gave err may have taken effect: at most once, if it had a key.
+// That is so unless err is, or simply wraps, an *Error that matches ErrRefused or ErrAborted.
+// An error that joins several may be that of several requests, and so proves nothing.
+func MayHaveRun(err error) bool {
+	for ; err != nil; err = errors.Unwrap(err) {
+		if failure, ok := err.(*Error); ok { //nolint:errorlint // errors.As would look into joined errors
+			return !errors.Is(failure, ErrRefused) && !errors.Is(failure, ErrAborted)
+		}
+	}
+	return true
+}
 
 // Error is the error of a request that got no answer.
 type Error struct {
@@ -68,7 +81,7 @@ type Error struct {
 	// with it is safe for as long as the key is kept (6 hours by default), and
 	// "placewell lookup" says what became of it.
 	Key string
-	// Err matches just one of ErrRefused, ErrAborted and ErrUnknown, and the last attempt's cause.
+	// Err matches just one of ErrRefused, ErrAborted and placewell.ErrUnknown, and the last attempt's cause.
 	Err error
 	// RequestID is for "placewell why". It is that of the first attempt that was told unknown, or
 	// else of the last that a gateway answered, and is empty if none did.
@@ -145,7 +158,7 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 // beforeTimeout returns the request's context. If an http.Client has a Timeout, that ends a little
-// sooner, because once its own time is up the client replaces a transport's error with plain text.
+// sooner, because once its own time is up the client replaces a transport's error with plain text. That loses the key, and any proof.
 func beforeTimeout(r *http.Request) context.Context {
 	const longestMargin = 250 * time.Millisecond
 	deadline, ok := r.Context().Deadline()
@@ -285,7 +298,7 @@ func (x *exchange) failure(cause error) error {
 	case x.aborted:
 		verdict = ErrAborted
 	case x.doubt || x.chainKey != "":
-		verdict = ErrUnknown
+		verdict = outcome.ErrUnknown
 	}
 	return &Error{cmp.Or(x.key, x.chainKey), fmt.Errorf("%w: %w", verdict, mereCause{cause}), x.requestID}
 }
@@ -294,7 +307,7 @@ func (x *exchange) failure(cause error) error {
 type mereCause struct{ error }
 
 func (c mereCause) Is(target error) bool {
-	return target != ErrRefused && target != ErrAborted && target != ErrUnknown && errors.Is(c.error, target)
+	return target != ErrRefused && target != ErrAborted && target != outcome.ErrUnknown && errors.Is(c.error, target)
 }
 
 func (c mereCause) As(target any) bool { return errors.As(c.error, target) }

@@ -96,8 +96,9 @@ func checkLoss(t *testing.T, c cluster, lose func()) {
 	var unknown int
 	for n := range keys {
 		got := increment(retrying, n)
+		_, isTransports := errors.AsType[*client.Error](got.err)
 		switch count := send(retrying, http.MethodGet, url(n)).body; {
-		case errors.Is(got.err, client.ErrUnknown):
+		case isTransports && client.MayHaveRun(got.err):
 			unknown++
 		case got.version == 0 || got.body != count: // Only a key that was itself lost may be done, by running again.
 			t.Errorf("retry %d gave %v, and its counter is %s", n, got, count)

@@ -125,7 +125,7 @@ func TestTheGoClientIsToldAbortedAfterALostReply(t *testing.T) {
 		if err == nil {
 			response.Body.Close()
 		}
-		if !errors.Is(err, client.ErrAborted) || errors.Is(err, client.ErrUnknown) || errors.Is(err, client.ErrRefused) || runs.Load() != 1 {
+		if !errors.Is(err, client.ErrAborted) || client.MayHaveRun(err) || errors.Is(err, client.ErrRefused) || runs.Load() != 1 {
 			t.Errorf("after %d runs the error is %v", runs.Load(), err)
 		}
 		wantBalances(p.Context(), t, map[string]int{"a": 0})
