@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/processor"
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/route"
 )
@@ -60,7 +61,7 @@ type process struct {
 
 // start runs the binary. The node opens its sockets, so that their addresses are
 // known, and connections to them queue, from the first instant.
-func (s *Supervisor) start(version func() control.Version, binary string, lock *os.File) (*process, error) {
+func (s *Supervisor) start(version func() control.Version, binary string, lock *os.File, library release.Number) (*process, error) {
 	p := &process{incarnation: rand.Uint64() | 1, drain: make(chan time.Duration, 1), vacated: make(chan error, 1)}
 	var inherited []*os.File
 	defer func() {
@@ -82,6 +83,11 @@ func (s *Supervisor) start(version func() control.Version, binary string, lock *
 	p.cmd.Args[0] = fmt.Sprintf("placewell-version-%d", version())
 	p.cmd.Env = append(s.limits(), os.Environ()...) // the operator's own settings win
 	p.cmd.Env = append(p.cmd.Env, control.RoleEnv+"="+control.RoleAgent)
+	// A module may run on any machine, so no machine's zone may show in time.Local. A build of v0.8.0
+	// keeps that zone, or its dates would differ between the nodes that have been upgraded and the rest.
+	if library > release.Previous {
+		p.cmd.Env = append(p.cmd.Env, "TZ=UTC")
+	}
 	p.cmd.ExtraFiles = append(slices.Clip(inherited), lock) // LockFD
 	p.cmd.Stdout = io.MultiWriter(s.config.Logs.WriterOf(version), &p.exitReason)
 	p.cmd.Stderr = p.cmd.Stdout

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/blob"
 	"github.com/placewell/placewell/internal/cluster/control"
@@ -93,9 +94,10 @@ type Supervisor struct {
 }
 
 type version struct {
-	// These three are read without the mutex. Number changes if a rollback adopts the version.
+	// These four are read without the mutex. Number changes if a rollback adopts the version.
 	number         atomic.Uint64
 	longestRequest time.Duration
+	library        release.Number
 	// lock is given to its processes, unless it is nil.
 	lock *os.File
 
@@ -232,6 +234,7 @@ func (s *Supervisor) reconcile() {
 func (s *Supervisor) addVersion(orders control.VersionOrders) *version {
 	v := &version{
 		longestRequest: orders.Release.Program.LongestTimeout(),
+		library:        orders.Release.Program.Release,
 		code:           orders.Release.Program.Code,
 		lock:           s.config.Locks.of(&orders.Release.Program),
 		orders:         orders, slots: map[string]*slot{}, newSources: make(chan struct{}, 1), inTheWay: make(chan struct{}),
