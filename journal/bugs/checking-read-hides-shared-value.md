@@ -16,9 +16,9 @@ So a read on which its own goroutine has written does not count against another 
 2. One goroutine reads, writes, and hands on the old value. Another then reads, drops what it got, and writes the old value plus one.
 
 **Test.** `TestAValueFromAnotherGoroutineOverwritesNoChange`, which was an expected failure, and `TestAnyReadMayBeHandedToAnyGoroutine`. Both passed 20 runs with the race detector under load.
-`TestAValueFromAnEarlierTurnOverwritesNoChange` shows the second history, and is an expected failure.
+The second history is now [a contract](../transaction-contract.md), which `TestAWriteStoresTheValueThatItIsGiven` tests.
 
-## Why the second history stays open
+## Why the second history is not refused
 
 **The values do not tell them apart.** Let the record start at 0. In the second history, the accesses are `Get` 0, `Put` 1, and on another goroutine `Get` 1, `Put` 1. Two correct legs that each raise the record to at least 1
 make just those accesses. So any rule that refuses the one refuses the other.

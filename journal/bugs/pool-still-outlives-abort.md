@@ -3,10 +3,10 @@
 - **Found by:** a model testing [the rules for workers](worker-write-outlives-abort.md). All of 20 charges stayed, in each of two shapes.
 - **Cause:** A transaction that began with `state.Outside` of the context of `open` did not count for its module. And a pool may keep the context of a request that has ended.
 - **Fix:** The first now counts.
-- **Open:** In the second, two histories are alike. A request's goroutine writes its receipt with `context.WithoutCancel` while another request's body fails. Or a pool that has kept that context writes for the body. A limit on the context's age would only narrow this, and a demand for `state.Outside` would refuse all detached work.
-- **Test:** `TestTheContextOfOpenIsRefusedOnceItsModuleIsInATransaction` was seen to fail, and passed 20 runs with the race detector on a loaded host. `TestAPoolThatKeepsAnEndedRequestsContextCannotWriteForABody` is an expected failure.
+- **Not fixed:** In the second, two histories are alike. A request's goroutine writes its receipt with `context.WithoutCancel` while another request's body fails. Or a pool that has kept that context writes for the body. A limit on the context's age would only narrow this, and a demand for `state.Outside` would refuse all detached work.
+- **Test:** `TestTheContextOfOpenIsRefusedOnceItsModuleIsInATransaction` was seen to fail, and passed 20 runs with the race detector on a loaded host. The second shape is now [a contract](../transaction-contract.md), which `TestAnOperationBelongsToTheTransactionOfItsContext` tests.
 
-## Why the second stays open
+## Why the second is not fixed
 
 **The demand for `state.Outside` was tried.** A module that had taken part in a transaction was refused the plain context of any ended request, and that of any job or `Background` function. No charge of the finder's script then stayed.
 But 40 of 40 correct receipts were refused, after their clients had been told 200. They were written just as the manual advises, and the refusals begin only with a process's first transaction.
