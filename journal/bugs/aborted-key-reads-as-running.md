@@ -14,5 +14,4 @@ and one whose clock is over a second slow may still say `running`.
 
 **Test.** `TestAnAbortIsStoredOnceTheStoreIsBack`, and `TestNoGatewaySaysRunningOnceOneHasSaidAborted`, which was seen to fail and passed 20 runs with the race detector.
 
-**Open.** The slow clock. Only wall clocks measure the time for which a shard was down. The first gateway could say `unknown` until its abort is stored, but every client in such an outage would then lose a true
-`aborted`, to spare a few of them some seconds of `running`. `TestAGatewayWithASlowClockDoesNotSayRunningAfterAborted` is an expected failure, and showed it in 20 of 20 runs with the race detector under load.
+That fix left two holes, which [the rule that followed](conflict-reads-as-running-after-aborted.md) ends: a gateway with a slow clock, and a conflict at the commit.
