@@ -2,14 +2,13 @@ package e2e
 
 import (
 	"net/http"
-	"strings"
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/trial/local"
 )
 
-func TestARestartedShardWaitsForASilentMachine(t *testing.T) {
+func TestARestartedShardGoesOnWithoutASilentMachine(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Machines: 2})
 	serves := func() bool {
@@ -25,12 +24,10 @@ func TestARestartedShardWaitsForASilentMachine(t *testing.T) {
 		for _, m := range c.Shards[0] {
 			must.Pass(t, m.Start())
 		}
-		must.Eventually(t, "the status names the machine", func() bool { return strings.Contains(c.status().Store.Fault, "told of: "+far.Name+";") })
+		must.Eventually(t, "the shard serves again", serves)
 	}
 	contains(t, c.fails("shard", "vouch"), "no shard is waiting")
 	restartWhile(far.Pause)
 	far.Resume()
 	restartWhile(far.Kill)
-	c.ok("shard", "vouch")
-	must.Eventually(t, "the shard serves", serves)
 }

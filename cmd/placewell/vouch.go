@@ -9,18 +9,18 @@ import (
 func vouchCommand() *cobra.Command {
 	return operate(&cobra.Command{
 		Use:   "vouch",
-		Short: "Let restarted shards serve without waiting for silent machines",
-		Long: `Let restarted shards serve without waiting for silent machines.
+		Short: "Give your word that the shards which wait for it have their latest writes",
+		Long: `Give your word that the shards which wait for it have their latest writes.
 
-A shard that has restarted cannot tell whether it has its latest writes, so it waits
-for every machine that may have been told of them. This is your word that the waiting
-shards have their latest disks. A shard still stops if a machine knows better, now or
-when it returns.`,
+Restored managers do not know how far the shards had come, so they cannot check one
+that has restarted too. "placewell status" names each shard that waits. This command
+voids no answer and restarts nothing. A shard still stops if a machine knows of a write
+that it lacks. If its disks may be old, run "placewell shard resume" instead.`,
 		Args: cobra.NoArgs,
 	}, func(ctx context.Context, o operator) error {
 		if err := o.Vouch(ctx); err != nil {
 			return err
 		}
-		return o.reportStore(ctx, "the shards no longer wait for silent machines")
+		return o.reportStore(ctx, "the shards go on with their present rows")
 	})
 }

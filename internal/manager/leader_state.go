@@ -131,7 +131,7 @@ func (r *leaderState) load() error {
 		return r.load()
 	}
 	if restore != nil {
-		if err := r.commit(unlistedKey.Set(true)); err != nil {
+		if err := r.commit(unlistedKey.Set(true), storekeeper.OutdateMarks(log)); err != nil {
 			return err
 		}
 		if err := r.finishRestore(state, shards, restore); err != nil {

@@ -67,6 +67,8 @@ type puppet struct {
 	leaving    bool
 	orphans    bool
 	overloaded bool
+	// mute keeps it from saying which commits it was told of, as a process that hangs does.
+	mute bool
 	// fault, if set, takes the place of every release's, as an outage of a dependency does.
 	fault string
 	// unreachable is its verdict on itself.
@@ -122,7 +124,14 @@ func (p *puppet) follow(ctx context.Context, link finder.Link) error {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	go testimony.Give(ctx, conn, func(context.Context) (kv.Testimonies, error) { return nil, nil })
+	go testimony.Give(ctx, conn, func(context.Context) (_ kv.Testimonies, err error) {
+		p.with(func() {
+			if p.mute {
+				err = context.DeadlineExceeded
+			}
+		})
+		return nil, err
+	})
 	// repeat runs step after each wait, unless the puppet is deaf, until one fails.
 	repeat := func(wait func() time.Duration, early <-chan struct{}, step func() error) {
 		group.Go(func() (err error) {

@@ -105,12 +105,12 @@ func (s *roster) add() {
 	}
 }
 
-// forget deletes the holders that are long gone, and can know of no commit that the log lacks. If the log refuses, they stay
+// forget deletes the holders that are long gone. If the log refuses, they stay
 // in it, which only makes the next leader wait for them once more.
 func (s *roster) forget() {
 	r := s.leaderState
 	r.mu.Lock()
-	gone := r.driver.Leases.Forget(min(clock.Now(), r.stores.LoggedUpTo().Add(r.driver.State().Lease)))
+	gone := r.driver.Leases.Forget(clock.Now())
 	r.mu.Unlock()
 	if len(gone) == 0 {
 		return

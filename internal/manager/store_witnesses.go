@@ -2,66 +2,46 @@ package manager
 
 import (
 	"maps"
-	"slices"
 
 	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
-	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/manager/storekeeper"
 )
 
-// storeWitnesses returns the nodes that may have had a lease at some time since the given one, and may still run.
-func (r *leaderState) storeWitnesses(since clock.Time) (witnesses []storekeeper.Witness) {
-	r.mu.Lock()
-	holders := slices.DeleteFunc(r.driver.Leases.Roster(), func(id control.Incarnation) bool {
-		return id == lease.Stranger || !r.driver.Leases.Leased(since, id)
-	})
-	r.mu.Unlock()
-	names, snapshot := map[control.Incarnation]string{}, r.fleet.Snapshot()
-	for _, id := range holders {
+// storeWitnesses returns the nodes that are connected or may have a lease, except those that are known to have ended.
+// A node whose lease has ended counts as dead, and a dead node has forgotten what it was told.
+func (r *leaderState) storeWitnesses() (witnesses []storekeeper.Witness) {
+	names := map[control.Incarnation]string{}
+	for _, id := range r.leaseHolders() {
 		names[id] = r.roster.name(id)
 	}
-	for _, n := range snapshot.Nodes {
-		if n.Up { // The log may have gone back to before its first lease.
-			names[n.Machine.Incarnation] = n.Machine.Name
+	present := map[string]control.Incarnation{}
+	for _, n := range r.fleet.Snapshot().Nodes {
+		id := n.Machine.Incarnation
+		present[n.Machine.Name] = id
+		if n.Up {
+			names[id] = n.Machine.Name
+		} else if n.Leaving && n.Empty() {
+			delete(names, id)
 		}
 	}
-	mayTestify := possibleWitnesses(*r.inventory.listings.Load(), snapshot)
+	// A node has ended if a later one has its name. The incarnation is 0 until some node of that name has spoken to this leader.
+	maps.DeleteFunc(names, func(id control.Incarnation, name string) bool { return present[name] != 0 && present[name] != id })
 	for id, name := range names {
-		if name != "" && mayTestify(name, id) {
-			witnesses = append(witnesses, storekeeper.Witness{Name: name, Witness: r.roster.witness(id)})
-		}
+		witnesses = append(witnesses, storekeeper.Witness{Name: name, Witness: r.roster.witness(id)})
 	}
 	return witnesses
 }
 
-// possibleWitnesses returns a test that fails only for a node that is known to have ended.
-func possibleWitnesses(logged map[uint64]listing, snapshot fleet.Snapshot) func(name string, id control.Incarnation) bool {
-	listings := maps.Clone(logged)
-	maps.Copy(listings, formerListings(logged, snapshot))
-	displaced := map[control.Incarnation]bool{}
-	for _, l := range listings {
-		if l.Former != "" && !l.Left {
-			displaced[l.Incarnation] = true
+// leaseHolders returns the nodes of the roster whose leases may still be live.
+func (r *leaderState) leaseHolders() (holders []control.Incarnation) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, id := range r.driver.Leases.Roster() {
+		if id != lease.Stranger && r.driver.Leases.Leased(clock.Now(), id) {
+			holders = append(holders, id)
 		}
 	}
-	spoken := map[string]fleet.Node{}
-	for _, n := range snapshot.Nodes {
-		if n.Machine.Incarnation != 0 {
-			spoken[n.Machine.Name] = n
-		}
-	}
-	return func(name string, id control.Incarnation) bool {
-		l := listings[listingNumber(name)]
-		switch n, hasSpoken := spoken[name]; {
-		case !hasSpoken:
-			return displaced[id] || !l.Left
-		case n.Machine.Incarnation != id:
-			return displaced[id]
-		default:
-			left := n.Leaving && n.Empty() || l.Left && l.Incarnation == id
-			return n.Up || !left
-		}
-	}
+	return holders
 }

@@ -1,79 +1,184 @@
 package manager_test
 
 import (
-	"errors"
+	"context"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/testing/knownbug"
+)
+
+const (
+	// witnessLease is long enough to tell a wait for it from a shard's start.
+	witnessLease = 30 * time.Second
+	// shardStart bounds the time that a restarted shard needs if every machine answers.
+	shardStart = 6 * time.Second
 )
 
 func (c *cluster) storeServes() bool {
-	_, err := c.storeClient().Get(c.Context(), kv.Key{Space: "any", Name: "key"})
+	ctx, cancel := context.WithTimeout(c.Context(), time.Second)
+	defer cancel()
+	_, err := c.storeClient().Get(ctx, kv.Key{Space: "any", Name: "key"})
 	return err == nil
 }
 
-func TestEveryLeaderWaitsForAMachineThatFellSilentWithItsShard(t *testing.T) {
+// wantServiceAfter requires the store to serve again, no sooner and no later than the given times from since.
+func (c *cluster) wantServiceAfter(since time.Time, least, most time.Duration) {
+	c.Helper()
+	c.eventually("the store serves", c.storeServes)
+	if took := time.Since(since); took < least || took > most {
+		c.Errorf("the store served after %v, and not within %v to %v", took, least, most)
+	}
+}
+
+func (c *cluster) awaitFault(words string) {
+	c.Helper()
+	c.eventually("the status says: "+words, func() bool { return strings.Contains(c.status().Store.Fault, words) })
+}
+
+func TestARestartedShardWaitsForASilentMachineOnlyForALease(t *testing.T) {
+	for name, meanwhile := range map[string]func(*cluster){
+		"under one leader":   func(*cluster) {},
+		"under a new leader": func(c *cluster) { time.Sleep(witnessLease / 2); c.stopLeader() },
+		"that is removed":    func(c *cluster) { c.ok(c.Remove(c.Context(), "far")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				c := startCluster(t, 3, 0, witnessLease)
+				shard, far := c.addRestartableStore(), c.addPuppet("far")
+				c.deployAll(keeping(0, ""))
+				shard.stop()
+				far.stop()
+				began := time.Now()
+				shard.start()
+				c.awaitFault("told of: far;")
+				meanwhile(c)
+				c.wantServiceAfter(began, witnessLease/2, witnessLease+shardStart)
+			})
+		})
+	}
+}
+
+func TestARestartedShardWaitsOnlyForALeaseForAMachineThatRenewsButGivesNoWord(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		c := startCluster(t, 3, 0, shortLease)
+		c := startCluster(t, 1, 0, witnessLease)
+		shard, mute := c.addRestartableStore(), c.addPuppet("mute")
+		c.deployAll(keeping(0, ""))
+		mute.with(func() { mute.mute = true })
+		shard.stop()
+		began := time.Now()
+		shard.start()
+		c.wantServiceAfter(began, witnessLease, witnessLease+shardStart)
+	})
+}
+
+func TestARestartedShardWaitsForNoMachineThatHasEnded(t *testing.T) {
+	for name, afterItStops := range map[string]func(*cluster){
+		"its lease is over": func(*cluster) { time.Sleep(witnessLease * 11 / 9) },
+		"it has restarted":  func(c *cluster) { c.addPuppet("far") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				c := startCluster(t, 1, 0, witnessLease)
+				shard, far := c.addRestartableStore(), c.addPuppet("far")
+				c.deployAll(keeping(0, ""))
+				shard.stop()
+				far.stop()
+				afterItStops(c)
+				began := time.Now()
+				shard.start()
+				c.wantServiceAfter(began, 0, shardStart)
+			})
+		})
+	}
+}
+
+func TestANewLeaderWaitsForAnExpiredMachineAtMostALease(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c := startCluster(t, 3, 0, witnessLease)
 		shard, far := c.addRestartableStore(), c.addPuppet("far")
 		c.deployAll(keeping(0, ""))
-		shard.stop()
 		far.stop()
-		time.Sleep(20 * shortLease)
+		time.Sleep(witnessLease * 11 / 9)
+		shard.stop()
 		c.stopLeader()
+		c.status()
+		began := time.Now()
 		shard.start()
-		c.eventually("the status names the machine", func() bool { return strings.Contains(c.status().Store.Fault, "told of: far;") })
-		c.equal(c.storeServes(), false)
-		c.ok(c.Remove(t.Context(), "far"))
-		c.equal(c.storeServes(), true)
+		c.wantServiceAfter(began, 0, witnessLease+shardStart)
 	})
 }
 
-func TestAShardWaitsForNoMachineThatItHasOutlasted(t *testing.T) {
-	simulate(t, func(t *testing.T) {
-		c := startCluster(t, 1, 0, shortLease)
-		shard, far := c.addRestartableStore(), c.addPuppet("far")
-		c.deployAll(keeping(0, ""))
-		far.stop()
-		time.Sleep(shortLease*11/9 + 2*time.Second)
-		shard.stop()
-		shard.start()
-		c.equal(c.storeServes(), true)
-	})
-}
-
-// restoreBesideASilentMachine restores the managers and restarts the shard, and gives an error if that serves.
-func restoreBesideASilentMachine(t *testing.T, listed bool) (wrong error) {
+// restoreBesideARestartedShard returns once restored managers have left such a shard waiting for many leases.
+func restoreBesideARestartedShard(t *testing.T, shardInBackup bool) (*cluster, *restartableStore) {
 	c := startCluster(t, 1, 1, shortLease)
-	shard, far := c.addRestartableStore(), c.puppets[0]
+	shard := c.addRestartableStore()
 	c.deployAll(keeping(0, ""))
 	restore := c.backUp()
-	if !listed {
-		far = c.addPuppet("far")
-		c.eventually("the machine has a lease", func() bool { return far.admits() != 0 })
+	if !shardInBackup {
+		shard = c.addRestartableStore()
 	}
+	far := c.addPuppet("far")
+	c.eventually("the machine has a lease", func() bool { return far.admits() != 0 })
+	time.Sleep(shardStart)
 	shard.stop()
 	far.stop()
 	restore(false)
-	if shard.start(); c.storeServes() {
-		wrong = errors.New("the shard serves without the machine's word")
-	}
-	return wrong
+	shard.start()
+	c.awaitFault("placewell shard vouch")
+	c.startManager(c.stopLeader())
+	time.Sleep(30 * shortLease)
+	c.awaitFault("placewell shard vouch")
+	return c, shard
 }
 
-func TestRestoredManagersWaitForASilentMachineOfTheirBackup(t *testing.T) {
+func TestRestoredManagersNeedTheOperatorsWordForAShardThatRestarted(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		if wrong := restoreBesideASilentMachine(t, true); wrong != nil {
-			t.Error(wrong)
-		}
+		c, shard := restoreBesideARestartedShard(t, true)
+		c.equal(c.storeServes(), false)
+		c.ok(c.Vouch(t.Context()))
+		c.eventually("the store serves", c.storeServes)
+
+		// The managers are up to date from then on.
+		c.eventually("the build serves", func() bool { return c.status().Serving != 0 })
+		shard.stop()
+		c.startManager(c.stopLeader())
+		shard.start()
+		c.eventually("the store serves", c.storeServes)
 	})
 }
 
-func TestRestoredManagersWaitForASilentMachineThatJoinedLater(t *testing.T) {
+func TestRestoredManagersNeedTheOperatorsWordForAShardThatTheirBackupLacks(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		knownbug.Expect(t, "restored-managers-skip-silent-witness", restoreBesideASilentMachine(t, false))
+		c, _ := restoreBesideARestartedShard(t, false)
+		c.ok(c.Vouch(t.Context()))
+		c.eventually("both shards serve", func() bool { return c.storeClient().RaiseFloor(t.Context(), 1) == nil })
+	})
+}
+
+func TestOnlyAResumeTakesThePlaceOfTheOperatorsWord(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c, _ := restoreBesideARestartedShard(t, true)
+		if err := c.BeginGeneration(t.Context(), admin.Reset); err == nil || !strings.Contains(err.Error(), "placewell shard vouch") {
+			t.Errorf("a generation for another shard's loss gave %v", err)
+		}
+		c.equal(c.storeServes(), false)
+		c.ok(c.BeginGeneration(t.Context(), admin.Resumed))
+		c.eventually("the store serves", c.storeServes)
+	})
+}
+
+func TestRestoredManagersNeedNoWordForAShardThatRanOn(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c := startCluster(t, 1, 1, shortLease)
+		shard := c.addRestartableStore()
+		c.deployAll(keeping(0, ""))
+		c.backUp()(false)
+		c.eventually("the build serves", func() bool { return c.status().Serving != 0 })
+		shard.stop()
+		shard.start()
+		c.eventually("the store serves", c.storeServes)
 	})
 }

@@ -1,56 +1,67 @@
 package store
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
-var errDoubt = outcome.Refused("the shard has restarted, and waits until every machine has shown that it lacks no write; see `placewell status`")
+var errDoubt = outcome.Refused("the shard has restarted, and waits for the managers to check that it lacks no write; see `placewell status`")
 
 // doubts says whether a server may trust the rows of an engine.Reading.Era; see kv.Verdict.
 type doubts struct {
 	// settled is the last era that it could trust, or 0 if there has been none since it started.
 	settled atomic.Uint64
+	// trustedTerm is the last term in which an embedded shard's replica followed a leader, and found its era settled.
+	trustedTerm atomic.Uint64
 	// sure is set once it has trusted rows of its present shard; see kv.RollAnswer.
 	sure atomic.Bool
 
 	mu sync.Mutex
-	// own is its doubt of era.
-	own kv.Doubt
-	era uint64
+	// own is its doubt of era, which it first raised at since.
+	own   kv.Doubt
+	era   uint64
+	since time.Time
 	// raised is for the managers' next call. It may be another server's, and so may verdict.
-	raised  kv.Doubt
+	raised  kv.Appeal
 	verdict *kv.Verdict
 }
 
 // raise asks the managers about an era. It must be repeated until that is settled.
-func (d *doubts) raise(era uint64) kv.Doubt {
+func (d *doubts) raise(era uint64) kv.Appeal {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.era != era {
-		d.own, d.era = kv.Doubt(rand.Uint64()|1), era
+		d.own, d.era, d.since = kv.Doubt(rand.Uint64()|1), era, time.Now()
 	}
-	d.raised = d.own
-	return d.own
+	d.raised = kv.Appeal{Doubt: d.own, Waited: time.Since(d.since)}
+	return d.raised
 }
 
 // relay raises the doubt of a server that the managers may not reach, and returns their last verdict.
-func (d *doubts) relay(other kv.Doubt) *kv.Verdict {
+//
+// A replica that trusts the asker's term needs no managers. Every member votes in a ballot, which begins another era.
+// So there has been none since this replica was sure of the rows, and the term's leader has every commit of those before it.
+func (d *doubts) relay(other kv.Appeal) *kv.Verdict {
+	if other.Term != 0 && other.Term == d.trustedTerm.Load() {
+		return &kv.Verdict{Doubt: other.Doubt}
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.raised = cmp.Or(d.raised, other)
+	if d.raised.Doubt == 0 {
+		d.raised = other
+	}
 	return d.verdict
 }
 
-func (d *doubts) takeRaised() (raised kv.Doubt) {
+func (d *doubts) takeRaised() (raised kv.Appeal) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	raised, d.raised = d.raised, 0
+	raised, d.raised = d.raised, kv.Appeal{}
 	return raised
 }
 

@@ -244,11 +244,14 @@ func (s *server) afterFailedCheck(ctx context.Context, b *shard.Batch, jobs []*j
 		s.callRoll(ctx, b)
 		return jobs, true
 	}
-	var doubt kv.Doubt
+	var appeal kv.Appeal
 	if errors.Is(err, errDoubt) {
-		doubt = s.history.doubts.raise(b.Era())
+		appeal = s.history.doubts.raise(b.Era())
+		if group := s.forwarder.group; group != nil {
+			appeal.Term = group.Status().Term
+		}
 	}
-	s.borrowReminder(ctx, b.Settings(), doubt)
+	s.borrowReminder(ctx, b.Settings(), appeal)
 	s.history.waiting.Store(&err)
 	s.report(err)
 	endAll(jobs, err)

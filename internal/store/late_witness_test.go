@@ -4,10 +4,12 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/localpg"
 	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/internal/transport/pki"
@@ -54,6 +56,38 @@ func TestAServerThatRanOnDoubtsAMajorityThatRestarted(t *testing.T) {
 	restartTogether(servers[1:], func(dir string) error { return os.RemoveAll(filepath.Join(dir, "parting")) }) // as after a crash
 	c.remind(seen, servers...)
 	c.wantDoubt()
+}
+
+func (c *cluster) vouchesForSomeTerm(s *server) bool {
+	const asked, terms = kv.Doubt(2), 64
+	for term := range uint64(terms) {
+		answer, err := c.manager.RecallFor(c.t.Context(), s.config.Address, kv.Appeal{Doubt: asked, Term: term})
+		if err == nil && answer.Verdict != nil && answer.Verdict.Doubt == asked {
+			return true
+		}
+	}
+	return false
+}
+
+func TestALeaderThatRestartsBesideAServerThatRanOnNeedsNoVerdict(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	servers := c.addRemindedShard(3, "")
+	seen, leader := c.shownMark(), c.serving(servers)
+	followers := slices.DeleteFunc(slices.Clone(servers), func(s *server) bool { return s == leader })
+	followers[0].stop()
+	follower := followers[1]
+	// Chance decides which of the two is elected, so the follower's own verdict is asked for in each round too.
+	for range 10 {
+		must.Eventually(t, "the follower vouches for a leader", func() bool { return c.vouchesForSomeTerm(follower) })
+		c.machinesSilent.Store(true)
+		restartTogether([]*server{leader}, func(string) error { return nil })
+		c.remind(seen, leader)
+		if c.awaitService(); c.serving(servers) == leader {
+			return
+		}
+		leader, follower = follower, leader
+	}
 }
 
 // takeOverUnseen has a database take over from a server that nobody reaches. It is made before that server's last write.

@@ -122,7 +122,7 @@ func (h *history) remind(_ context.Context, reminder kv.Reminder) (standing kv.S
 	h.tenure.extend(reminder.Granted)
 	h.accept(reminder.Verdict)
 	if reminder.Verdict == nil && reminder.Granted.Database == 0 { // The managers ignore the reply to either.
-		standing.Doubt = h.doubts.takeRaised()
+		standing.Appeal = h.doubts.takeRaised()
 	}
 	if standing.Mark = h.latest(); h.fault() == nil {
 		standing.Bid = h.tenure.askManagers()
@@ -131,9 +131,9 @@ func (h *history) remind(_ context.Context, reminder kv.Reminder) (standing kv.S
 }
 
 // recall serves kv.OpRecall.
-func (h *history) recall(_ context.Context, asker kv.Standing) (kv.Reminder, error) {
+func (h *history) recall(_ context.Context, appeal kv.Appeal) (kv.Reminder, error) {
 	reminder := h.evidence().Reminder
-	reminder.Verdict = h.doubts.relay(asker.Doubt)
+	reminder.Verdict = h.doubts.relay(appeal)
 	reminder.Age = time.Duration(kv.Stopwatch() - reminder.Since)
 	return reminder, nil
 }
@@ -142,11 +142,11 @@ func (h *history) recall(_ context.Context, asker kv.Standing) (kv.Reminder, err
 func (h *history) seen(context.Context, struct{}) (kv.Mark, error) { return h.evidence().Logged, nil }
 
 // borrowReminder asks the shard's other servers for theirs, and for the verdict on a doubt, in case the leading manager cannot reach this one.
-func (s *server) borrowReminder(ctx context.Context, of kv.Settings, doubt kv.Doubt) {
+func (s *server) borrowReminder(ctx context.Context, of kv.Settings, appeal kv.Appeal) {
 	r := &s.history.reminders
 	own, least := r.latest.Load(), r.leastSince(kv.Stopwatch())
 	reminded := own != nil && own.Seen.Shard == of.ID() && own.Since >= least
-	if reminded && doubt == 0 || r.asking.Swap(true) {
+	if reminded && appeal.Doubt == 0 || r.asking.Swap(true) {
 		return
 	}
 	go func() {
@@ -155,8 +155,8 @@ func (s *server) borrowReminder(ctx context.Context, of kv.Settings, doubt kv.Do
 		defer cancel()
 		fanout.All(of.Map.Shards[of.Index], func(address string) (taken bool, _ error) {
 			asked := kv.Stopwatch()
-			theirs, err := s.peers.RecallFor(ctx, address, doubt)
-			if theirs.Verdict != nil && theirs.Verdict.Doubt == doubt {
+			theirs, err := s.peers.RecallFor(ctx, address, appeal)
+			if theirs.Verdict != nil && theirs.Verdict.Doubt == appeal.Doubt {
 				s.history.accept(theirs.Verdict)
 			}
 			theirs.Since = asked - min(asked, uint64(theirs.Age/9*11)) // The other's clock may be slow.

@@ -56,9 +56,14 @@ func (s *server) shortenHearing(ctx context.Context) {
 	const askEvery = 50 * time.Millisecond
 	h, group := &s.history, s.forwarder.group
 	for pause := askEvery; group != nil && sleep.For(ctx, pause); {
-		era := embedded.EraOf(group.Status())
+		status := group.Status()
+		era := embedded.EraOf(status)
 		if pause = askEvery; !h.hearing.open() && h.doubts.settled.Load() == era {
 			pause = shard.TickEvery
+			// A candidate has its ballot's term before it has that era, so only a follower's term counts.
+			if follows := status.Leader != "" && status.Leader != status.Address; follows {
+				h.doubts.trustedTerm.Store(status.Term)
+			}
 		} else if d, err := s.forwarder.await(ctx, kv.Testimony{Commits: h.hearing.commits()}); err == nil && !d.Doubtful {
 			h.hearing.until.Store(nil)
 			h.doubts.settled.Store(era)

@@ -6,7 +6,7 @@ import (
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
-// OpVouch ends the wait of the shards that have restarted while machines are silent; see kv.Verdict.
+// OpVouch is the operator's word that the shards which wait for it have lost no write.
 var OpVouch = rpc.Op[struct{}, struct{}](200)
 
 // Vouch calls OpVouch.

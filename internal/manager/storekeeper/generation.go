@@ -56,6 +56,10 @@ func (k *Keeper) beginGeneration(ctx context.Context, topology *kv.Topology, ask
 	if outdated := topology.Outdated(); outdated != "" {
 		return next, errors.New(outdated)
 	}
+	// Only a resume accepts the loss of every shard. Any other command must not pass for the operator's word on one.
+	if word := k.awaitedWord(topology); word != "" && asked.Cause != admin.Resumed {
+		return next, errors.New("first, " + word)
+	}
 	// A recovery's loss has been accepted. Old disks or a database may have stopped a shard by mistake.
 	mayResume := func(i int) bool {
 		return asked.Cause == admin.Resumed || topology.Shards[i].Members != nil && !topology.Shards[i].Rewound || topology.Shards[i].Held
@@ -78,6 +82,9 @@ func (k *Keeper) beginGeneration(ctx context.Context, topology *kv.Topology, ask
 	number, err := k.logGeneration(topology.Floor(), asked)
 	if err != nil {
 		return next, err
+	}
+	for _, i := range shards {
+		k.progress.refresh(topology.Map.ID(i)) // The generation starts from whatever rows the shard has now.
 	}
 	next = kv.Generation{Number: number, Began: kv.InstantOf(time.Now()), Map: topology.Map}
 	if err := k.client.Begin(ctx, next, shards, mayResume); err != nil {

@@ -16,10 +16,13 @@ import (
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
-// The leader answers a server's kv.Doubt by asking every machine that has had a lease since the shard last showed
-// how far it had come. A silent one may be dead or only cut off, so the shard waits for it, or for the operator.
+// The leader answers a server's kv.Doubt with its own mark of the shard, and with the commits that the machines were told of.
+// The mark covers all but about the last second, so a silent machine is waited for only as long as a lease lasts.
+// A stale mark covers nothing, and then the shard waits for the operator's word.
 
 const (
+	// answerWithin is how long the machines have to answer a leader that finds the shard's wait already over.
+	answerWithin = time.Second
 	// An inquiry is reported once it has lasted reportInquiryAfter, and dropped once its server has not asked for forgetInquiryAfter.
 	reportInquiryAfter, forgetInquiryAfter = 2 * time.Second, 5 * time.Second
 	// mostNamed bounds the machines in a report.
@@ -36,9 +39,8 @@ type inquiry struct {
 	shard              kv.ShardID
 	question           clock.Time
 	began, lastPursued time.Time
-	silent             []string
-	// vouched is the operator's word that the silent machines know of nothing that the shard lacks.
-	vouched bool
+	// awaited names the silent machines for which the shard still waits.
+	awaited []string
 }
 
 type inquiries struct {
@@ -47,10 +49,10 @@ type inquiries struct {
 }
 
 // answerDoubt sends a server its verdict, with a reminder, if there is one within this round.
-func (k *Keeper) answerDoubt(ctx context.Context, address string, doubt kv.Doubt, reminder kv.Reminder) {
+func (k *Keeper) answerDoubt(ctx context.Context, address string, appeal kv.Appeal, reminder kv.Reminder) {
 	const tries = 4
-	for try := 0; doubt != 0 && try < tries; try++ {
-		if reminder.Verdict = k.inquire(reminder.Seen.Shard, doubt); reminder.Verdict != nil && k.stillLeads() {
+	for try := 0; appeal.Doubt != 0 && try < tries; try++ {
+		if reminder.Verdict = k.inquire(reminder.Seen.Shard, appeal); reminder.Verdict != nil && k.stillLeads() {
 			_, _ = k.client.Remind(ctx, address, reminder) // The server asks again in the next round.
 			return
 		}
@@ -58,30 +60,33 @@ func (k *Keeper) answerDoubt(ctx context.Context, address string, doubt kv.Doubt
 	}
 }
 
-// inquire returns nil while a witness has yet to answer.
-func (k *Keeper) inquire(shard kv.ShardID, doubt kv.Doubt) *kv.Verdict {
+// inquire returns nil while the shard must wait for a machine or for the operator.
+func (k *Keeper) inquire(shard kv.ShardID, appeal kv.Appeal) *kv.Verdict {
 	k.inquiries.mu.Lock()
 	defer k.inquiries.mu.Unlock()
-	q := k.inquiries.current()[doubt]
+	q := k.inquiries.current()[appeal.Doubt]
 	if q == nil {
 		q = &inquiry{shard: shard, question: clock.Now(), began: time.Now()}
-		k.inquiries.open[doubt] = q
+		k.inquiries.open[appeal.Doubt] = q
 	}
-	q.lastPursued, q.silent = time.Now(), nil
+	q.lastPursued, q.awaited = time.Now(), nil
+	// The server counts the wait too, so a new leader of the managers does not begin it again.
+	asked := time.Since(q.began)
+	patient := asked < answerWithin || max(asked, appeal.Waited) < k.leader.Rollouts().Lease
 	told := kv.Testimonies{}
 	// If another server has shown trusted rows since, its mark stands for every witness.
-	if shown := k.progress.shownAt(shard); shown < q.question {
-		for _, w := range k.leader.Witnesses(shown) {
+	if k.progress.shownAt(shard) < q.question {
+		for _, w := range k.leader.Witnesses() {
 			known, heard := w.Since(q.question)
-			if told.Add(known[shard].Commits...); !heard {
-				q.silent = append(q.silent, w.Name)
+			if told.Add(known[shard].Commits...); !heard && patient {
+				q.awaited = append(q.awaited, w.Name)
 			}
 		}
 	}
-	if q.silent != nil && !q.vouched {
+	if q.awaited != nil || k.progress.stale(shard) {
 		return nil
 	}
-	return &kv.Verdict{Doubt: doubt, Commits: append(told[shard].Commits, k.progress.seen(shard))}
+	return &kv.Verdict{Doubt: appeal.Doubt, Commits: append(told[shard].Commits, k.progress.seen(shard))}
 }
 
 // current is called with mu held.
@@ -90,16 +95,15 @@ func (in *inquiries) current() map[kv.Doubt]*inquiry {
 	return in.open
 }
 
-// awaitedWitnesses names a shard that waits for silent machines, and what to do about it, or returns "".
+// awaitedWitnesses names a shard that waits for silent machines, or returns "".
 func (k *Keeper) awaitedWitnesses(topology *kv.Topology) string {
 	k.inquiries.mu.Lock()
 	defer k.inquiries.mu.Unlock()
 	for i := range topology.Shards {
 		for _, q := range k.inquiries.current() {
-			if q.shard == topology.Map.ID(i) && q.silent != nil && !q.vouched && time.Since(q.began) > reportInquiryAfter {
-				return fmt.Sprintf("%s has restarted, and serves nothing until it is known to lack no write that these machines were told of: %s; "+
-					"start or reconnect them, or, if the shard has its latest disks, run `placewell shard vouch`",
-					topology.Name(i), someOf(q.silent))
+			if q.shard == topology.Map.ID(i) && q.awaited != nil && time.Since(q.began) > reportInquiryAfter {
+				return fmt.Sprintf("%s has restarted, and waits to hear which writes these machines were told of: %s; it goes on by itself within %v",
+					topology.Name(i), someOf(q.awaited), k.leader.Rollouts().Lease)
 			}
 		}
 	}
@@ -113,15 +117,45 @@ func someOf(names []string) string {
 	return strings.Join(names, ", ")
 }
 
-// Vouch answers admin.OpVouch. It covers only the restarts that have already happened.
-func (k *Keeper) Vouch(_ context.Context, none struct{}) (struct{}, error) {
-	k.inquiries.mu.Lock()
-	defer k.inquiries.mu.Unlock()
-	err := errors.New("no shard is waiting for silent machines; see `placewell status`")
-	for _, q := range k.inquiries.current() {
-		if q.silent != nil {
-			q.vouched, err = true, nil
+// unvouched lists the shards that serve nothing until the operator has spoken for their rows.
+func (k *Keeper) unvouched(topology *kv.Topology) (shards []int) {
+	for i, in := range topology.Shards {
+		if in.Doubtful && k.progress.stale(topology.Map.ID(i)) {
+			shards = append(shards, i)
 		}
+	}
+	return shards
+}
+
+// awaitedWord names the shards that wait for the operator, and the commands that end the wait, or returns "".
+func (k *Keeper) awaitedWord(topology *kv.Topology) string {
+	var names []string
+	for _, i := range k.unvouched(topology) {
+		names = append(names, topology.Name(i))
+	}
+	if names == nil {
+		return ""
+	}
+	return fmt.Sprintf("%s restarted, and the restored managers cannot tell whether writes were lost; "+
+		"if the disks are the latest, run `placewell shard vouch`; if they may be older, run `placewell shard resume --accept-data-loss`", someOf(names))
+}
+
+// vouch takes the operator's word for the shards that wait for it now, and reports whether there were any.
+// It does not cover a shard that is down, since nobody has seen the disks with which that will return.
+func (k *Keeper) vouch(topology *kv.Topology) bool {
+	shards := k.unvouched(topology)
+	for _, i := range shards {
+		k.progress.refresh(topology.Map.ID(i))
+	}
+	k.discovered.Ring() // The next leader must not ask again.
+	return shards != nil
+}
+
+// Vouch answers admin.OpVouch.
+func (k *Keeper) Vouch(ctx context.Context, none struct{}) (struct{}, error) {
+	topology, err := k.Discover(ctx)
+	if err == nil && !k.vouch(topology) {
+		err = errors.New("no shard is waiting for your word; see `placewell status`")
 	}
 	return none, err
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/testimony"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/pki"
@@ -70,27 +69,19 @@ func TestOldDisksDoNotServeWhileTheirOnlyWitnessIsCutOff(t *testing.T) {
 	w.leadWhileReading("the shard has stopped", func(k *Keeper, _ bool) bool { return k.hasLostWrites() })
 }
 
-func TestAShardThatHasLostNothingServesOnItsWitnessesWordOrTheOperators(t *testing.T) {
+func TestAShardThatHasLostNothingServesOnceItsWitnessAnswers(t *testing.T) {
 	t.Parallel()
 	w, present, _, _ := withOldDisk(t)
 	stop := w.serve(present)
 	answer := w.bookAndFallSilent()
-	for _, end := range []func(*Keeper){
-		func(k *Keeper) { _, _ = k.Vouch(t.Context(), struct{}{}) },
-		func(*Keeper) { answer() },
-	} {
-		stop()
-		stop = w.serve(present)
-		ended := false
-		w.leadWhileReading("the shard serves", func(k *Keeper, served bool) bool {
-			if must.Pass(t, k.logProgress(t.Context())); !ended && (served || k.LoggedUpTo() != 0) {
-				t.Fatal("the shard is trusted while the machine is silent")
-			}
-			if namesTheMachine(k, served) {
-				end(k)
-				ended = true
-			}
-			return served
-		})
-	}
+	stop()
+	w.serve(present)
+	w.leadWhileReading("the status names the machine", func(k *Keeper, served bool) bool {
+		if served {
+			t.Fatal("the shard is trusted while the machine is silent")
+		}
+		return namesTheMachine(k, served)
+	})
+	answer()
+	w.leadWhileReading("the shard serves", func(_ *Keeper, served bool) bool { return served })
 }

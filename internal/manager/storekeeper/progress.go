@@ -23,6 +23,8 @@ type shardProgress struct {
 	Seen kv.Mark
 	// Lost means that it has lost writes, and has not served since.
 	Lost bool `cbor:",omitempty"`
+	// Stale means that the managers have gone back in time, and have not seen the shard serve since. Any number of commits may be later than Seen.
+	Stale bool `cbor:",omitempty"`
 	// Upgraded means that its rows have had kv.PreviousRowFormat.
 	Upgraded bool `cbor:",omitempty"`
 }
@@ -55,8 +57,27 @@ func (p *progress) seen(shard kv.ShardID) kv.Mark {
 	return mark
 }
 
+// stale reports whether the managers may be far behind with a shard, as they are with one that they have yet to discover.
+func (p *progress) stale(shard kv.ShardID) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	known, present := p.shards[shard]
+	return known.Stale || !present
+}
+
+// refresh takes a shard's present rows as its latest.
+func (p *progress) refresh(shard kv.ShardID) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if known, present := p.shards[shard]; present {
+		known.Stale = false
+		p.shards[shard] = known
+	}
+}
+
 // noteLosses takes a new topology. A shard that is silent may still lack what it was known to lack.
-func (p *progress) noteLosses(topology *kv.Topology) {
+// With wentBack, a shard of which nothing is known may be one that the managers have forgotten.
+func (p *progress) noteLosses(topology *kv.Topology, wentBack bool) {
 	if topology.Map == nil {
 		return // The store may yet be taken back.
 	}
@@ -64,7 +85,9 @@ func (p *progress) noteLosses(topology *kv.Topology) {
 	defer p.mu.Unlock()
 	present, damaged := map[kv.ShardID]shardProgress{}, topology.Damaged()
 	for _, i := range topology.Map.Present() {
-		known, in := p.shards[topology.Map.ID(i)], topology.Shards[i]
+		in := topology.Shards[i]
+		known, remembered := p.shards[topology.Map.ID(i)]
+		known.Stale = known.Stale || wentBack && !remembered
 		known.Lost = known.Lost || in.Stopped || slices.Contains(damaged, i)
 		known.Upgraded = known.Upgraded || in.Settings.Format >= kv.PreviousRowFormat
 		present[topology.Map.ID(i)] = known
@@ -93,8 +116,8 @@ func (p *progress) adopt(marks ...kv.Mark) {
 		p.shards = map[kv.ShardID]shardProgress{}
 	}
 	for _, mark := range marks {
-		if known := p.shards[mark.Shard]; mark.After(known.Seen) {
-			known.Seen = mark
+		if known, remembered := p.shards[mark.Shard]; mark.After(known.Seen) {
+			known.Seen, known.Stale = mark, known.Stale || !remembered
 			p.shards[mark.Shard] = known
 		}
 	}
@@ -144,24 +167,23 @@ func (k *Keeper) changeProgress(change func()) {
 	}
 }
 
-// LoggedUpTo returns a time before which the log has every shard's commits. No later leader needs to ask a machine whose lease had ended by then.
-func (k *Keeper) LoggedUpTo() clock.Time { return clock.Time(k.loggedUpTo.Load()) }
-
 func (k *Keeper) logProgress(context.Context) error {
-	upTo := clock.Now()
-	if shards := k.shards.Load(); shards != nil {
-		for _, i := range shards.Present() {
-			upTo = min(upTo, k.progress.shownAt(shards.ID(i)))
-		}
-	}
 	logged, err := progressKey.Get(k.leader.Log())
 	if known := k.progress.all(); err == nil && !maps.Equal(logged, known) {
 		err = k.leader.Commit(progressKey.Set(known))
 	}
-	if err == nil {
-		k.loggedUpTo.Store(int64(upTo))
-	} else if !errors.Is(err, replica.ErrDiskFull) {
-		return err
+	if errors.Is(err, replica.ErrDiskFull) {
+		return nil // The status shows a full disk, and the next look tries again.
 	}
-	return nil // The status shows a full disk, and the next look tries again.
+	return err
+}
+
+// OutdateMarks returns the write that makes every shard's mark stale, for a log that has gone back in time.
+func OutdateMarks(log replica.Getter) records.Write {
+	shards, _ := progressKey.Get(log) // If they cannot be read, each shard gets a stale mark when it is next discovered.
+	for id, shard := range shards {
+		shard.Stale = true
+		shards[id] = shard
+	}
+	return progressKey.Set(shards)
 }

@@ -9,10 +9,10 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/notice"
@@ -80,8 +80,8 @@ func (w *watchedShard) leadUntil(what string, holds func(*Keeper) bool) {
 	k := New(ctx, Leader{
 		Logger: slog.New(slog.DiscardHandler), Dialer: w.dialer(pki.Manager), Notices: new(notice.Board), Changed: new(sleep.Bell),
 		Log: func() replica.Getter { return w }, Upgraded: func() bool { return true },
-		Rollouts: func() *rollout.State { return new(rollout.State) }, Fleet: func() fleet.Snapshot { return fleet.Snapshot{} },
-		Witnesses: func(clock.Time) []Witness { return w.witnesses },
+		Rollouts: func() *rollout.State { return &rollout.State{Lease: time.Hour} }, Fleet: func() fleet.Snapshot { return fleet.Snapshot{} },
+		Witnesses: func() []Witness { return w.witnesses },
 		Confirm: func(context.Context) error {
 			if w.confirm == nil {
 				return nil

@@ -96,6 +96,6 @@ func (k *Keeper) remind(address string, reminder kv.Reminder, umpire *kv.Umpire)
 		k.work.Ring()
 	}
 	_ = umpire.Answer(ctx, address, standing.Bid, reminder) // The server bids again in the next round.
-	k.answerDoubt(ctx, address, standing.Doubt, reminder)
+	k.answerDoubt(ctx, address, standing.Appeal, reminder)
 	return standing.Stopwatch
 }

@@ -76,6 +76,9 @@ func (k *Keeper) OrderRestore(ctx context.Context, order kv.RestoreOrder) (none 
 	if err := k.leader.Commit(restoreKey.Set(loggedRestore{topology.Map.Store(), next})); err != nil {
 		return none, err
 	}
+	if order.Phase == kv.Stopping {
+		k.vouch(topology) // A shard takes no command while it waits, and its rows are about to be replaced.
+	}
 	for i, in := range topology.Shards {
 		// An earlier run that has had its generation could still open the shards that it holds.
 		if !in.Stopped && (in.HoldsInstant() || in.Answered() && order.Phase == kv.Stopping) {

@@ -23,7 +23,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/notice"
@@ -47,8 +46,8 @@ type Leader struct {
 	Authority  *pki.Authority
 	Notices    *notice.Board
 	Fleet      func() fleet.Snapshot
-	// Witnesses returns the machines that may have used the store since a time, and may still run.
-	Witnesses func(since clock.Time) []Witness
+	// Witnesses returns the machines that may be using the store.
+	Witnesses func() []Witness
 
 	// Log reads the managers' state, and Commit changes it. End ends the leader's term.
 	Log    func() replica.Getter
@@ -95,8 +94,6 @@ type Keeper struct {
 	restoreSeen time.Time
 	progress    progress
 	inquiries   inquiries
-	// loggedUpTo is a clock.Time; see LoggedUpTo.
-	loggedUpTo atomic.Int64
 	// remembered is the latest map that a node has on its disk, and doubted the last that was not taken.
 	// Postponed is the last that could not be judged, because a shard was silent.
 	remembered, doubted, postponed atomic.Pointer[kv.Map]

@@ -48,7 +48,8 @@ func (k *Keeper) discoverFrom(ctx context.Context, known *kv.Map) (*kv.Topology,
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	if topology.Map != k.shards.Load() {
+	adopted := topology.Map != k.shards.Load()
+	if adopted {
 		if err := k.replace(topology.Map, false); err != nil {
 			return nil, err
 		}
@@ -59,7 +60,8 @@ func (k *Keeper) discoverFrom(ctx context.Context, known *kv.Map) (*kv.Topology,
 	} else {
 		k.silentSince.CompareAndSwap(nil, new(time.Now()))
 	}
-	k.changeProgress(func() { k.progress.noteLosses(&topology) })
+	wentBack := adopted || k.leader.Rollouts().Restored
+	k.changeProgress(func() { k.progress.noteLosses(&topology, wentBack) })
 	k.topology.Store(&topology)
 	k.discovered.Ring()
 	return &topology, nil

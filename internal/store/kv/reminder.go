@@ -13,8 +13,8 @@ import (
 var (
 	// OpRemind gives a server a Reminder.
 	OpRemind = rpc.Op[Reminder, Standing](200)
-	// OpRecall returns the last Reminder that a server was given, or the zero one. The server passes the request's Doubt on to the managers.
-	OpRecall = rpc.Op[Standing, Reminder](201)
+	// OpRecall returns the last Reminder that a server was given, or the zero one. The server passes the request on to the managers.
+	OpRecall = rpc.Op[Appeal, Reminder](201)
 )
 
 // A Reminder is what the managers know of a shard's history.
@@ -41,8 +41,8 @@ type Reminder struct {
 type Standing struct {
 	// Mark is that of the server's own last commit.
 	Mark
-	Bid   Bid   `cbor:",omitzero"`
-	Doubt Doubt `cbor:",omitempty"`
+	Appeal
+	Bid Bid `cbor:",omitzero"`
 	// Stopwatch is the server's, for the next Reminder.
 	Stopwatch uint64
 }
@@ -54,12 +54,12 @@ func (c *Client) Remind(ctx context.Context, address string, reminder Reminder) 
 
 // Recall calls OpRecall at one server.
 func (c *Client) Recall(ctx context.Context, address string) (Reminder, error) {
-	return c.RecallFor(ctx, address, 0)
+	return c.RecallFor(ctx, address, Appeal{})
 }
 
 // RecallFor is Recall by a server that may have a doubt.
-func (c *Client) RecallFor(ctx context.Context, address string, doubt Doubt) (Reminder, error) {
-	return callServerWith(ctx, c, address, OpRecall, Standing{Doubt: doubt})
+func (c *Client) RecallFor(ctx context.Context, address string, appeal Appeal) (Reminder, error) {
+	return callServerWith(ctx, c, address, OpRecall, appeal)
 }
 
 // After reports whether m is the later of two marks in one history.

@@ -1,11 +1,22 @@
 package kv
 
+import "time"
+
 // Nothing in a shard proves that it has its latest rows once most of its servers have restarted, or its database has while
-// a server is silent. A client that knows better may be paused or cut off, so no wait for clients is long enough. The server
-// raises a doubt instead, and serves nothing until the leading manager has heard from every machine that could know.
+// a server is silent. The server then raises a doubt, and serves nothing until the leading manager has asked the machines
+// which commits they were told of. That takes at most a lease, unless the managers have gone back in time too.
 
 // A Doubt names one such wait of one server, at random. 0 is none.
 type Doubt uint64
+
+// An Appeal asks for the Verdict on a Doubt.
+type Appeal struct {
+	Doubt Doubt `cbor:",omitempty"`
+	// Waited is how long ago the server first raised it.
+	Waited time.Duration `cbor:",omitempty"`
+	// Term is that in which the server leads an embedded shard. A follower that has no doubt of its own gives the verdict itself.
+	Term uint64 `cbor:",omitempty"`
+}
 
 // A Verdict ends a Doubt. The shard serves if its rows descend from the commits, and otherwise stops.
 type Verdict struct {
