@@ -149,6 +149,8 @@ func addPastFlags(cmd *cobra.Command) *pastFlags {
 	}
 	cmd.Flags().Var(parsedBy(parseAt), "at", "a `time` such as 2027-01-08T15:04:05Z (default the latest that the backup has)")
 	cmd.Flags().StringVar(&f.history.Name, "history", "", "the `name` of the history to read, if the command lists several")
+	cmd.Flags().BoolVar(&f.history.AnyOrder, "accept-reordering", false,
+		"also offer instants at which the shards could not compare their clocks, so that a later request may be kept and an earlier one lost")
 	cmd.Flags().StringVar(&f.scratch, "scratch", "", "a `directory` with room for one copy of the store (default $TMPDIR)")
 	return f
 }
@@ -171,6 +173,9 @@ func verifyBackupCommand() *cobra.Command {
 			}
 			for _, window := range chosen.Windows() {
 				fmt.Fprintln(cmd.OutOrStdout(), window)
+			}
+			for _, period := range chosen.Periods() {
+				fmt.Fprintf(cmd.OutOrStdout(), "the store can be restored from %v to %v\n", period.From, period.To)
 			}
 			if len(chosen.Choices) > 1 {
 				fmt.Fprintf(cmd.OutOrStdout(), "%s\nthis is history %s\n", strings.Join(chosen.Choices, "\n"), archive.NameOf(chosen.History))

@@ -99,6 +99,10 @@ func measurePlacement(p metrics.Page, s admin.Status) {
 	if backup := s.Store.Backup; backup != nil {
 		p.Gauge("backup_age_seconds", "The age of the last instant to which the continuous backup can restore the store.", backup.AgeSeconds)
 		p.Flag("backup_problem", "Whether the continuous backup is failing or late.", backup.Problem != "")
+		p.Flag("backup_lost", "Whether the continuous backup has lost instants that its retention covers, or was found damaged.", backup.Lost != "")
+		if !backup.Oldest.IsZero() {
+			p.Gauge("backup_oldest_timestamp_seconds", "The first instant to which the continuous backup can restore the store.", float64(backup.Oldest.UnixMicro())/1e6)
+		}
 	}
 	p.Flag("store_problem", "Whether a shard is lost or silent, or holds records that the program cannot read.", s.Store.Problem() != "")
 	p.Flag("placement_stuck", "Whether the program's constraints cannot be met.", s.Problem != "")

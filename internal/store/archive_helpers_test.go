@@ -63,6 +63,19 @@ func (a *archived) awaitShipped() kv.Instant {
 	for _, shard := range a.shards.Present() {
 		must.Eventually(a.t, "the shard's log is shipped", func() bool { return a.progress(shard).Instant >= now })
 	}
+	must.Eventually(a.t, "the shards' order is known", func() bool {
+		var lists [][]string
+		for _, shard := range a.shards.Present() {
+			p := a.progress(shard)
+			if p.Agreed.From > now {
+				now = kv.InstantOf(time.Now())
+			}
+			if lists = append(lists, p.Agreed.Timescales.List()); p.Instant < now {
+				return false
+			}
+		}
+		return kv.ShareAName(lists)
+	})
 	return now
 }
 
@@ -70,10 +83,11 @@ func (a *archived) catalog() archive.Catalog {
 	return must.Have(a.archive.Catalog(a.t.Context(), archive.EveryShard))(a.t)
 }
 
-// tablesAt returns a store in memory that has some spaces as they were at an instant.
+// tablesAt returns a store in memory that has some spaces as they were at an instant. What each commit has
+// heard of orders it whatever the clocks did, so this also gives the instants that need --accept-reordering.
 func (a *archived) tablesAt(at kv.Instant, spaces ...string) kv.Store {
 	a.t.Helper()
-	past, into := must.Have(restore.Fetch(a.t.Context(), a.archive, a.catalog(), at, a.dir))(a.t), memory.New()
+	past, into := must.Have(restore.Fetch(a.t.Context(), a.archive, a.catalog().InAnyOrder(), at, a.dir))(a.t), memory.New()
 	for _, space := range spaces {
 		must.Have(past.CopyTable(a.t.Context(), space, into, space, permitAlways))(a.t)
 	}

@@ -2,6 +2,8 @@ package store_test
 
 import (
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
@@ -22,7 +24,7 @@ func newTwins(t *testing.T) (c, twin *cluster) {
 
 // keepHistory has the plan carry one from now on, as that of managers does.
 func (a *archived) keepHistory(from kv.BackupHistory) {
-	a.plan.History = &from
+	a.plan.History, a.plan.Leadership = &from, rand.Uint64()
 	must.Eventually(a.t, "the target has the history", func() bool {
 		p := a.progress(0)
 		chosen, err := a.archive.Choose(a.t.Context(), archive.Choice{Name: archive.NameOf(from)})
@@ -85,8 +87,8 @@ func TestAShardKeepsItsBackupBesideASnapshotThatShipsFirst(t *testing.T) {
 	a.keepHistory(*a.plan.History)
 	fill(t, c.store(), "real", 5)
 	a.wantOwnRecords("real", "test")
-	must.Eventually(t, "the chain says for which history it is written", func() bool {
-		return len(must.Have(filepath.Glob(filepath.Join(a.plan.Target.Location, a.progress(0).Chain, "needs/tenure-*-"+archive.NameOf(*a.plan.History))))(t)) > 0
+	must.Eventually(t, "the chain says under which leadership it is written", func() bool {
+		return len(must.Have(filepath.Glob(filepath.Join(a.plan.Target.Location, a.progress(0).Chain, fmt.Sprintf("needs/tenure-*-lead%x", a.plan.Leadership))))(t)) > 0
 	})
 }
 
@@ -100,7 +102,7 @@ func TestAShardLeavesAChainThatACopyOfItHasEntered(t *testing.T) {
 		must.Pass(t, err)
 	}
 	must.Eventually(t, "the shard has another chain", func() bool { p := a.progress(0); return p.Chain != shared && p.Base != 0 })
-	if err := clone.Renew(t.Context(), a.archive, shared, nil, 0); !errors.Is(err, archive.ErrChainTaken) {
+	if err := clone.Renew(t.Context(), a.archive, shared, kv.BackupPlan{}, 0); !errors.Is(err, archive.ErrChainTaken) {
 		t.Errorf("the copy may go on with the chain: %v", err)
 	}
 }

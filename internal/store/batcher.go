@@ -237,7 +237,7 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 		return s.afterFailedCheck(work, batch, jobs, err)
 	}
 	batch.After(s.peers.Instant()) // A change may act on what another shard has answered.
-	s.date(work, batch)
+	dated := s.date(work, batch)
 	batch.Reserved = s.lockWaits.isReserved
 	var taken, guessed []*job
 	for left = jobs; len(left) > 0 && batch.Room(); left = left[1:] {
@@ -270,6 +270,7 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 			}
 		}
 	}
+	s.agree(work, batch, dated)
 	changes, idle, err := batch.Finish()
 	s.writeLimit.note(len(jobs), time.Since(began), err != nil)
 	s.witness(batch.View)

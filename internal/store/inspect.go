@@ -37,7 +37,6 @@ func (s *server) registerUpkeep(mux *rpc.Mux) {
 	}
 	kv.OpPlanBackup.Handle(mux, func(_ context.Context, plan kv.BackupPlan) (none struct{}, _ error) {
 		s.backups.plan.Store(&plan)
-		s.wallClock.relay(plan.Clocks)
 		return none, nil
 	})
 	if database, ok := s.engine.(*postgres.Engine); ok {
@@ -46,6 +45,7 @@ func (s *server) registerUpkeep(mux *rpc.Mux) {
 			return none, nil
 		})
 	}
+	kv.OpTimescale.Handle(mux, s.backups.timescales.read)
 	kv.OpLendLog.Handle(mux, s.lendLog)
 	kv.OpStop.Handle(mux, s.stop)
 	kv.OpVacate.Handle(mux, s.vacate)
@@ -91,7 +91,7 @@ func (s *server) inspect(ctx context.Context, _ struct{}) (found kv.Inspection, 
 		s.history.tenure.end()
 	}
 	if shipper := s.backups.current.Load(); shipper != nil {
-		found.Backup, found.Time = shipper.state(), s.wallClock.read()
+		found.Backup, found.Extent = shipper.state(), shipper.extent.Load()
 	}
 	found.Members, found.Leader, found.Forwarded = members, leader, s.forwarder.lately.Load()
 	return found, err

@@ -30,10 +30,11 @@ var errHeld = errors.New("the shard ships nothing until its restore has ended")
 
 // backups is a server's part in the continuous backup.
 type backups struct {
-	cluster string
-	vacate  func() // as in Config
-	plan    latestPlan
-	current atomic.Pointer[shipper]
+	cluster    string
+	vacate     func() // as in Config
+	plan       latestPlan
+	current    atomic.Pointer[shipper]
+	timescales timescales
 }
 
 // A latestPlan is nil until a manager has given one.
@@ -41,26 +42,21 @@ type latestPlan struct {
 	atomic.Pointer[kv.BackupPlan]
 	// repeats counts the times that managers have given any.
 	repeats atomic.Uint64
-	// history came with the last, even if that was ignored.
-	history atomic.Pointer[kv.BackupHistory]
+	// last is the last that they gave, even if it was ignored.
+	last atomic.Pointer[kv.BackupPlan]
 }
 
 // Store ignores an order that is older than the one it has, as from managers that have gone back in time.
 func (l *latestPlan) Store(plan *kv.BackupPlan) {
-	l.history.Store(plan.History)
+	l.last.Store(plan)
 	l.repeats.Add(1)
-	for old := l.Load(); old == nil || !precedes(*plan, old.Given); old = l.Load() {
+	for old := l.Load(); old == nil || plan.Given >= old.Given; old = l.Load() {
 		// Managers that doubt a plan may have older keys than those with which it was first given.
 		doubted := old != nil && old.Given == plan.Given && plan.InForce == 0
 		if doubted || l.CompareAndSwap(old, plan) {
 			return
 		}
 	}
-}
-
-// precedes is false for the stop of a manager of v0.7.0, which has no date.
-func precedes(plan kv.BackupPlan, given kv.Instant) bool {
-	return plan.Given != 0 && plan.Given < given
 }
 
 // A shipper carries out one plan of one cluster, for one term of its server's lead.
@@ -82,6 +78,8 @@ type shipper struct {
 	mended sleep.Bell
 	// unanswered is when it began to wait for a replica that may have log which it lacks.
 	unanswered time.Time
+	// extent is from its last listing of the target.
+	extent atomic.Pointer[kv.BackupExtent]
 
 	mu                                              sync.Mutex
 	progress                                        kv.BackupProgress
@@ -121,7 +119,7 @@ func (s *shipper) run(ctx context.Context) {
 		return
 	}
 	switch {
-	case precedes(s.plan, in.Backup.Plan):
+	case s.plan.Given < in.Backup.Plan:
 		return
 	case s.plan.Stops():
 		s.pause(ctx, in.Backup)
@@ -155,7 +153,7 @@ func (s *shipper) run(ctx context.Context) {
 // pause commits the order to stop, so that no server carries out an earlier one, and the replicas keep no log for the backup.
 func (s *shipper) pause(ctx context.Context, was kv.BackupProgress) {
 	p := was
-	p.Plan, p.Target, p.Base, p.Damage = s.plan.Given, "", 0, ""
+	p.Plan, p.Target, p.Base, p.Damage, p.Damaged = s.plan.Given, "", 0, "", 0
 	p.Chain, p.Paused, p.Origin = "", cmp.Or(was.Chain, was.Paused), cmp.Or(was.Origin, was.Chain)
 	if p != was {
 		_ = s.change(ctx, func(b *shard.Batch) { b.NoteProgress(p) }) // The next tick tries again.
@@ -240,9 +238,10 @@ func (s *shipper) shipLog(ctx context.Context) error {
 	var end archive.Segment
 	var in kv.Inspection
 	var needs kv.ShardSet
+	var agreed kv.Agreement
 	err := s.viewAnyShard(ctx, nil, func(v *shard.View) {
 		in = v.Inspect()
-		end, needs = archive.Segment{Instant: v.Instant(), State: stateOf(in)}, v.Needs()
+		end, needs, agreed = archive.Segment{Instant: v.Instant(), State: stateOf(in)}, v.Needs(), v.Agreement()
 	})
 	if in.Held {
 		return errHeld
@@ -261,13 +260,13 @@ func (s *shipper) shipLog(ctx context.Context) error {
 		err = s.noteGeneration(ctx, settings.Generation, end.Instant)
 	}
 	if err == nil && noted.Needs == "" {
+		err = s.noteAgreement(ctx, agreed) // The log that the chain begins with may not have it.
+	}
+	if err == nil && noted.Needs == "" {
 		err = s.noteNeed(ctx, end.Instant, needs)
 	}
 	for more := true; more && err == nil; {
 		more, err = s.shipSegment(ctx, end)
-	}
-	if err == nil && s.last.Instant > s.joinedAt {
-		err = s.tenant.NoteTenure(ctx, s.archive, noted.Chain, s.joinedAt)
 	}
 	return err
 }
@@ -304,6 +303,18 @@ func (s *shipper) noteNeed(ctx context.Context, from kv.Instant, shards kv.Shard
 	return err
 }
 
+// noteAgreement does nothing for the zero value.
+func (s *shipper) noteAgreement(ctx context.Context, agreed kv.Agreement) error {
+	if agreed.At == 0 {
+		return nil
+	}
+	err := s.archive.NoteAgreement(ctx, s.state().Chain, agreed)
+	if err == nil && agreed.At > s.state().Agreed.At {
+		s.update(func(p *kv.BackupProgress) { p.Agreed = agreed })
+	}
+	return err
+}
+
 func stateOf(in kv.Inspection) archive.State {
 	switch {
 	case len(in.Keeps) == 0 && !in.Lacking:
@@ -336,9 +347,15 @@ func (s *shipper) shipSegment(ctx context.Context, end archive.Segment) (more bo
 		if err := s.noteNeed(ctx, segment.Instant, shard.NeedsIn(command.Rows)); err != nil {
 			return false, err
 		}
+		if err := s.noteAgreement(ctx, shard.AgreementIn(command.Rows)); err != nil {
+			return false, err
+		}
 	}
 	if segment.Instant == end.Instant || end.State == archive.Vacant && segment.Instant > end.Instant {
 		segment.State = end.State
+	}
+	if err := s.tenant.NoteTenure(ctx, s.archive, from.Chain, max(s.joinedAt, s.last.Instant)); err != nil {
+		return false, err
 	}
 	if err := s.archive.PutSegment(ctx, from.Chain, segment, commands); err != nil {
 		return false, err

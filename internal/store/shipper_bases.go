@@ -26,13 +26,12 @@ const (
 	// The last base is looked for every auditEvery. Reading it and its log is followed by a rest that is auditRest times as long.
 	auditEvery = 5 * time.Second
 	auditRest  = 100
-	// namedFilesFormat is the first of the rows in which no server of v0.7.0 can lead, or be gone back to.
-	namedFilesFormat = 4
 )
 
 // tend runs until ctx ends.
 func (s *shipper) tend(ctx context.Context, mustPrune bool) {
 	var due struct{ base, pruning, audit, reading time.Time }
+	var listed listing
 	mended := s.mended.Next()
 	for pause := time.Duration(0); sleep.For(ctx, pause) && !s.state().Ended; pause = shipEvery {
 		select {
@@ -44,6 +43,7 @@ func (s *shipper) tend(ctx context.Context, mustPrune bool) {
 			err := s.prune(ctx)
 			s.noteOutcome(ctx, &s.pruneFailed, err)
 			mustPrune, due.pruning = err != nil, time.Now().Add(pruneRetry)
+			listed.base = 0
 		}
 		if began := time.Now(); began.After(due.audit) {
 			thorough := began.After(due.reading)
@@ -62,6 +62,7 @@ func (s *shipper) tend(ctx context.Context, mustPrune bool) {
 			}
 			mustPrune = mustPrune || err == nil
 		}
+		s.listTarget(ctx, &listed)
 	}
 }
 
@@ -78,15 +79,14 @@ func (s *shipper) shipBase(ctx context.Context) error {
 	var base archive.Base
 	before := s.state()
 	err := s.group.WithFiles(ctx, func(ctx context.Context, dir string, index uint64) error {
-		var plain bool
 		err := s.viewAnyShard(ctx, nil, func(v *shard.View) {
 			// The rows of a recovered shard have an old instant, and must not stand for the time whose commits they have lost.
-			base, plain = archive.Base{Index: index, Instant: max(v.Instant(), s.wallClock.read())}, v.Settings().Format < namedFilesFormat
+			base = archive.Base{Index: index, Instant: max(v.Instant(), s.wallClock.read())}
 		})
 		if err != nil {
 			return err
 		}
-		return s.archive.PutBase(ctx, before.Chain, base, dir, plain)
+		return s.archive.PutBase(ctx, before.Chain, base, dir)
 	})
 	if err != nil {
 		return err

@@ -31,7 +31,7 @@ func (s *shipper) resume(in kv.Inspection, origin string) {
 	p := in.Backup
 	p.Chain, p.Paused = cmp.Or(p.Chain, p.Paused), ""
 	if p.Plan != s.plan.Given {
-		p.Base, p.Damage = 0, ""
+		p.Base, p.Damage, p.Damaged = 0, "", 0
 	}
 	p.Plan, p.Target, p.Retention = s.plan.Given, s.plan.Target.Location, s.plan.Retention
 	was := cmp.Or(p.Origin, p.Chain)
@@ -51,7 +51,7 @@ func (s *shipper) beginChain(settings kv.Settings, fork kv.Fork, salt uint64) {
 		number := fnv.New64a()
 		fmt.Fprint(number, p.Origin, p.Chain, uint64(p.Plan)+salt)
 		*p = kv.BackupProgress{
-			Plan: p.Plan, Target: p.Target, Retention: p.Retention, Origin: p.Origin, Damage: p.Damage, Fork: fork,
+			Plan: p.Plan, Target: p.Target, Retention: p.Retention, Origin: p.Origin, Damage: p.Damage, Damaged: p.Damaged, Fork: fork,
 			Chain: archive.ChainName(settings, number.Sum64(), s.managers.ID), From: start, Index: start,
 		}
 	})
@@ -117,7 +117,7 @@ func (s *shipper) leaveChainFor(err error, settings kv.Settings) error {
 // renew closes the chain if a copy of the shard writes it too.
 func (s *shipper) renew(ctx context.Context, chain string) error {
 	repeats := s.backups.plan.repeats.Load()
-	err := s.tenant.Renew(ctx, s.archive, chain, s.backups.plan.history.Load(), repeats)
+	err := s.tenant.Renew(ctx, s.archive, chain, *s.backups.plan.last.Load(), repeats)
 	if !errors.Is(err, archive.ErrChainTaken) {
 		return err
 	}
@@ -179,5 +179,5 @@ func (s *shipper) checkTarget(ctx context.Context, chain string) error {
 // noteDamage has the backup show a problem, and no instant, until a new base has been shipped.
 func (s *shipper) noteDamage(err error) {
 	s.log.Error("the continuous backup is damaged, and goes on from a new base; `placewell backup verify` shows what is left", "error", err)
-	s.update(func(p *kv.BackupProgress) { p.Base, p.Damage = 0, textOf(err) })
+	s.update(func(p *kv.BackupProgress) { p.Base, p.Damage, p.Damaged = 0, textOf(err), s.wallClock.read() })
 }

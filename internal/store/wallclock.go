@@ -25,26 +25,22 @@ const (
 	// otherClocksWithin is how long a commit waits for more clocks than a majority of its own shard's, since their servers may be down.
 	otherClocksWithin = 250 * time.Millisecond
 	// clocksAgree is the most by which clocks may differ and count as one.
-	clocksAgree = 5 * time.Millisecond
+	clocksAgree = 500 * time.Microsecond
 	// clockStep is the least change of the host's clock that is taken for its being set.
 	clockStep = 50 * time.Millisecond
 	// A shard that is backed up dates no commit by answers that are older than clocksStaleAfter.
-	// So within stepSpreads of a clock's being set, every shard that can reach it goes by it.
 	clocksStaleAfter = 2*askClocksOften + askClocksOften/2
-	stepSpreads      = clocksStaleAfter + 2*otherClocksWithin
 )
 
 // A wallClock is the time that instants follow. An instant never falls, so one host whose clock is far ahead
 // would keep them all ahead. The clock therefore shows a time that a majority of some servers have reached.
 //
 // A restore keeps the commits up to an instant. So a shard that is backed up commits nothing until it has asked for the time,
-// and dates its commits by whichever shard's clock is furthest ahead. Otherwise a later request could get an earlier instant.
+// and dates its commits by whichever shard's clock is furthest ahead. Its timescales show whether the shards then agree.
 type wallClock struct {
 	// offset is from the monotonic clock, in microseconds. It is 0 until a majority has answered.
 	// dating is that by which a shard that is backed up dates its commits.
 	offset, dating atomic.Int64
-	// stepped is when dating last leapt forward in a store of several shards, or 0.
-	stepped atomic.Int64
 
 	// These belong to the batches of writes: when they last had the servers asked, and the offset of the host's clock then.
 	asked, askedOffset int64
@@ -54,9 +50,6 @@ type wallClock struct {
 	// servers has the last offset of each server's clock, and offsets that of each shard's.
 	servers map[string]int64
 	offsets map[int]int64
-	// relayed has the shards' offsets as the managers last gave them, and answered when each shard's servers last gave theirs.
-	relayed  map[int]int64
-	answered [kv.MaxShards]clock.Time
 }
 
 // A clockReader asks a server for the time on its host.
@@ -70,35 +63,52 @@ func hostOffset() int64 {
 	return time.Now().UnixMicro() - monotonic
 }
 
-// date gives a batch the time of day, and the least instant that it may have.
-func (s *server) date(ctx context.Context, batch *shard.Batch) {
+// date gives a batch the time of day, and the least instant that it may have. It returns the monotonic time of that.
+func (s *server) date(ctx context.Context, batch *shard.Batch) (now int64) {
 	shipping := s.backups.current.Load() != nil
 	if shipping && !s.wallClock.askedAll {
 		s.wallClock.asked = 0 // The backup has just begun.
 	}
 	s.wallClock.keep(ctx, s.peers.WallClock, batch.Settings(), func() bool { return shipping || batch.HasChain() })
 	batch.SetWallClock(s.wallClock.read())
-	batch.After(s.wallClock.settled(ctx))
+	now = monotonicMicros()
+	batch.After(s.wallClock.datingAt(now))
+	if least := s.backups.timescales.least(now); least != 0 {
+		batch.After(least - 1)
+	}
+	return now
 }
 
-// settled returns the least instant of a commit. After a clock was set forward, it waits until the other shards have seen that too.
-func (w *wallClock) settled(ctx context.Context) kv.Instant {
-	dating := w.dating.Load()
-	if stepped := w.stepped.Swap(0); stepped != 0 {
-		sleep.For(ctx, stepSpreads-time.Duration(monotonicMicros()-stepped)*time.Microsecond)
-		return w.settled(ctx)
+// agree has a batch of a shard that is backed up list the timescales that its final instant agrees with.
+func (s *server) agree(ctx context.Context, batch *shard.Batch, dated int64) {
+	settings := batch.Settings()
+	if !s.wallClock.askedAll || settings.Map == nil || settings.Format < agreementFormat {
+		return
 	}
-	return instantAt(dating)
+	previous, firstOfTerm := batch.Previous()
+	last := batch.Agreement()
+	next := s.backups.timescales.agree(last, dating{position{previous, batch.Instant()}, s.wallClock.datingAt(dated), dated, firstOfTerm})
+	if next != last {
+		batch.NoteAgreement(next)
+	}
+	if s.backups.timescales.mustRead(dated) {
+		s.backups.timescales.readAll(ctx, s.peers.Timescale, settings.Map)
+	}
+}
+
+// datingAt returns the time by which commits are dated at a monotonic time, or 0 if it is not known yet.
+func (w *wallClock) datingAt(monotonic int64) kv.Instant {
+	return instantAt(w.dating.Load(), monotonic)
 }
 
 // read returns the time, or 0 if it is not known yet.
-func (w *wallClock) read() kv.Instant { return instantAt(w.offset.Load()) }
+func (w *wallClock) read() kv.Instant { return instantAt(w.offset.Load(), monotonicMicros()) }
 
-func instantAt(offset int64) kv.Instant {
+func instantAt(offset, monotonic int64) kv.Instant {
 	if offset == 0 {
 		return 0
 	}
-	return kv.Instant(offset + monotonicMicros())
+	return kv.Instant(offset + monotonic)
 }
 
 // keep has the servers asked again when that is due. If the shard is backed up and the last answers are stale, it waits for the next.
@@ -127,7 +137,6 @@ func (w *wallClock) keep(ctx context.Context, read clockReader, settings kv.Sett
 			others = append(others, w.ask(ctx, read, kv.Settings{Map: settings.Map, Index: i}, false))
 		}
 	}
-	defer w.followRelayed(settings)
 	if !stale {
 		return
 	}
@@ -141,43 +150,12 @@ func (w *wallClock) keep(ctx context.Context, read clockReader, settings kv.Sett
 	}
 }
 
-// relay takes kv.BackupPlan.Clocks. Any delay only makes the offsets too low.
-func (w *wallClock) relay(clocks map[int]kv.Instant) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.relayed = map[int]int64{}
-	for shard, reached := range clocks {
-		w.relayed[shard] = int64(reached) - monotonicMicros()
-	}
-}
-
-// followRelayed raises the offset of each other shard whose servers have not answered lately.
-func (w *wallClock) followRelayed(settings kv.Settings) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for _, i := range settings.Map.Present() {
-		silent := w.answered[i] == 0 || clock.Now().Sub(w.answered[i]) > clocksStaleAfter
-		if i != settings.Index && silent && w.relayed[i] > w.offsets[i] {
-			w.set(i, w.relayed[i])
-		}
-	}
-}
-
 // note sets the offset that a shard's servers have given.
 func (w *wallClock) note(shard int, offset int64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.answered[shard] = clock.Now()
-	w.set(shard, offset)
-}
-
-// set needs w.mu.
-func (w *wallClock) set(shard int, offset int64) {
 	if w.offsets == nil {
 		w.offsets = map[int]int64{}
-	}
-	if w.offsets[shard] != 0 && len(w.offsets) > 1 && offset-w.dating.Load() > clockStep.Microseconds() {
-		w.stepped.Store(monotonicMicros())
 	}
 	w.offsets[shard] = offset
 	w.dating.Store(slices.Max(slices.Collect(maps.Values(w.offsets))))

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/rpc"
@@ -31,6 +32,10 @@ type BackupHealth struct {
 	// Copying means that the target does not have all the files of some shard yet.
 	Copying bool   `json:"copying,omitempty"`
 	Problem string `json:"problem,omitempty"`
+	// Oldest is the first instant to which the store can be restored, if any is known.
+	Oldest time.Time `json:"oldest,omitzero"`
+	// Lost says which instants the target has lost before their time. The backup may have been mended since.
+	Lost string `json:"lost,omitempty"`
 }
 
 // String gives the state in a few words, apart from any problem.
@@ -39,7 +44,15 @@ func (h *BackupHealth) String() string {
 	if h.Copying {
 		state = "not whole until every shard's files are copied"
 	}
+	if !h.Oldest.IsZero() {
+		state += ", restores back to " + h.OldestSecond()
+	}
 	return fmt.Sprintf("%s, kept for %s, %s", h.Target, h.Retention, state)
+}
+
+// OldestSecond returns the first whole second from Oldest on, in the form that a restore takes.
+func (h *BackupHealth) OldestSecond() string {
+	return h.Oldest.Add(time.Second - 1).UTC().Format(time.RFC3339)
 }
 
 // PlanBackup replaces the plan of the continuous backup. The zero plan stops it.

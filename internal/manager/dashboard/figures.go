@@ -47,7 +47,10 @@ func (p page) BackupAge() figure {
 	if backup.Copying {
 		f.Value, f.Tone = "not whole", "warn"
 	}
-	if backup.Problem != "" {
+	if !backup.Oldest.IsZero() {
+		f.Value += ", restores back to " + backup.OldestSecond()
+	}
+	if backup.Problem != "" || backup.Lost != "" {
 		f.Tone = "bad"
 	}
 	return f

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/records"
@@ -213,8 +212,7 @@ func (k *Keeper) spreadBackupPlan(ctx context.Context) error {
 	}
 	var unlogged error
 	if plan, err := k.backupPlan(topology); shipsDespite(err) && plan.Given != 0 && (err == nil || anyHeard(topology)) { // Status shows the error.
-		plan.History, unlogged = k.followChains(topology, plan)
-		plan.Clocks = k.backup.shardClocks(topology, clock.Now())
+		plan, unlogged = k.followChains(topology, plan)
 		for _, address := range slices.Concat(topology.Map.Shards...) {
 			// A server that is away needs no plan, and a shard that has none shows in the backup's age.
 			calls.Go(func() { _ = k.client.PlanBackup(ctx, address, plan) })

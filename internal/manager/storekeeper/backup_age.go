@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,6 +28,8 @@ const (
 const contestedTarget = "its target also holds another history of this store, such as a rehearsal's or that of the cluster which this is a copy of, " +
 	"so nothing is pruned, and a restore needs --history; run `placewell backup start` with an empty target"
 
+const unorderedShards = "the shards cannot compare their clocks, or those disagree, so the order of their writes is not known, and no instant after %v can be restored"
+
 // A reach is the last instant to which the backup of a plan was known to restore the store, or 0.
 // Seen is when it last moved, by the managers' clock, since instants may run ahead of that.
 type reach struct{ Plan, Instant, Seen kv.Instant }
@@ -35,37 +38,60 @@ type reach struct{ Plan, Instant, Seen kv.Instant }
 type backupState struct {
 	// planning is held from reading the stored plan until its successor is logged.
 	planning sync.Mutex
+	// leadership is the random number under which the shards write while this manager leads. planning guards it.
+	leadership uint64
 	// told has the entries of storedPlan.Forgotten whose servers have answered.
 	told sync.Map
 
 	measuring sync.Mutex
 	reach     reach
+	extent    extent
 	// unshipped has, for each shard, when it was first seen to serve and not to ship in its present generation.
 	unshipped map[kv.ShardID]sighting
-	clocks    map[kv.ShardID]clockReading
+}
+
+// shippedByAll returns the instants for which every shard says that it has shipped a base and the log since.
+func shippedByAll(plan kv.Instant, topology *kv.Topology) (all kv.Period, exist bool) {
+	all.To = math.MaxUint64
+	for _, i := range topology.Map.Present() {
+		switch p := topology.Shards[i].Backup; {
+		case p.Ended:
+		case p.Plan != plan || p.Base == 0:
+			return all, false
+		default:
+			all = kv.Period{From: max(all.From, p.Base), To: min(all.To, p.Instant)}
+		}
+	}
+	return all, all.From != 0 && all.From <= all.To
+}
+
+// orderedFrom returns an instant from which the shards have dated all that they have shipped on one timescale, if they have.
+func orderedFrom(topology *kv.Topology) (from kv.Instant, ordered bool) {
+	var lists [][]string
+	for _, in := range topology.Shards {
+		if agreed := in.Backup.Agreed; agreed.At != 0 && !in.Backup.Ended {
+			from, lists = max(from, agreed.From), append(lists, agreed.Timescales.List())
+		}
+	}
+	if len(lists) < 2 {
+		return 0, true
+	}
+	return from, kv.ShareAName(lists)
 }
 
 // advance returns the reach that follows r, by the shards' accounts.
 func (r reach) advance(topology *kv.Topology, now time.Time) reach {
-	from, to := kv.Instant(0), kv.Instant(math.MaxUint64)
-	for _, i := range topology.Map.Present() {
-		switch p := topology.Shards[i].Backup; {
-		case p.Damage != "":
-			return reach{Plan: r.Plan}
-		case p.Ended:
-		case p.Plan != r.Plan || p.Base == 0:
-			to = 0
-		default:
-			from, to = max(from, p.Base), min(to, p.Instant)
-		}
+	if slices.ContainsFunc(topology.Shards, func(in kv.Inspection) bool { return in.Backup.Damage != "" }) {
+		return reach{Plan: r.Plan}
 	}
-	if from != 0 && from <= to && to > r.Instant {
-		r.Instant, r.Seen = to, kv.InstantOf(now)
+	shipped, exist := shippedByAll(r.Plan, topology)
+	if from, ordered := orderedFrom(topology); exist && ordered && from <= shipped.To && shipped.To > r.Instant {
+		r.Instant, r.Seen = shipped.To, kv.InstantOf(now)
 	}
 	return r
 }
 
-func (k *Keeper) measureBackup(plan kv.BackupPlan, topology *kv.Topology) reach {
+func (k *Keeper) measureBackup(plan kv.BackupPlan, topology *kv.Topology) (reach, extent) {
 	b := &k.backup
 	b.measuring.Lock()
 	defer b.measuring.Unlock()
@@ -75,28 +101,46 @@ func (k *Keeper) measureBackup(plan kv.BackupPlan, topology *kv.Topology) reach 
 	if b.reach.Plan != plan.Given {
 		b.reach = reach{Plan: plan.Given}
 	}
-	b.reach = b.reach.advance(topology, time.Now())
-	return b.reach
+	if b.extent.Plan == 0 {
+		b.extent, _ = extentKey.Get(k.leader.Log()) // Without it, the next listing is the first.
+	}
+	b.reach, b.extent = b.reach.advance(topology, time.Now()), b.extent.follow(plan, topology, time.Now())
+	b.extent.Oldest = cmp.Or(b.extent.Oldest, b.reach.Instant)
+	return b.reach, b.extent
 }
 
-// recordBackup lists a problem among the conditions, and logs the reach when that is due.
+// recordBackup lists a problem or a loss among the conditions, and logs the backup's measures when that is due.
 func (k *Keeper) recordBackup(topology *kv.Topology) error {
-	failing := notice.Subject{Kind: "backup_failing"}
-	if h := k.backupHealth(topology); h != nil && h.Problem != "" {
+	failing, lost := notice.Subject{Kind: "backup_failing"}, notice.Subject{Kind: "backup_lost"}
+	h := k.backupHealth(topology)
+	if h != nil && h.Problem != "" {
 		k.leader.Notices.Raise(failing, "the continuous backup is failing or late")
 	} else {
 		k.leader.Notices.Clear(failing)
+	}
+	if h != nil && h.Lost != "" {
+		k.leader.Notices.Raise(lost, h.Lost)
+	} else {
+		k.leader.Notices.Clear(lost)
 	}
 	plan, _ := k.backupPlan(topology) // The shards may still carry out one that cannot be given out.
 	if plan.Stops() {
 		return nil
 	}
-	now := k.measureBackup(plan, topology)
-	logged, _ := reachKey.Get(k.leader.Log()) // It is replaced.
-	if logged.Plan == now.Plan && now.Seen.Time().Sub(logged.Seen.Time()).Abs() < logReachEvery {
+	now, held := k.measureBackup(plan, topology)
+	logged, _ := reachKey.Get(k.leader.Log()) // It is replaced, as is the next.
+	loggedHeld, _ := extentKey.Get(k.leader.Log())
+	var writes []records.Write
+	if logged.Plan != now.Plan || now.Seen.Time().Sub(logged.Seen.Time()).Abs() >= logReachEvery {
+		writes = append(writes, reachKey.Set(now))
+	}
+	if (writes != nil || held.loss() != loggedHeld.loss() || held.Oldest != loggedHeld.Oldest) && k.leader.Upgraded() {
+		writes = append(writes, extentKey.Set(held))
+	}
+	if writes == nil {
 		return nil
 	}
-	return k.leader.Commit(reachKey.Set(now))
+	return k.leader.Commit(writes...)
 }
 
 // backupHealth returns nil if no continuous backup is planned.
@@ -112,7 +156,11 @@ func (k *Keeper) backupHealth(topology *kv.Topology) *admin.BackupHealth {
 	if plan.Stops() {
 		return nil
 	}
-	h := judgeBackup(plan, topology, k.measureBackup(plan, topology), time.Now())
+	restorable, held := k.measureBackup(plan, topology)
+	h := judgeBackup(plan, topology, restorable, time.Now())
+	if h.Lost = held.loss(); held.Oldest != 0 {
+		h.Oldest = held.Oldest.Time()
+	}
 	if !shipsDespite(err) || err != nil && h.Problem == "" {
 		h.Problem = err.Error()
 	}
@@ -143,6 +191,10 @@ func judgeBackup(plan kv.BackupPlan, topology *kv.Topology, restorable reach, no
 		case now.Sub(logged.Time()) > backupLate && h.Problem == "":
 			h.Problem = fmt.Sprintf("%s has shipped nothing that is later than %v", topology.Name(i), logged)
 		}
+	}
+	_, shipped := shippedByAll(plan.Given, topology)
+	if _, ordered := orderedFrom(topology); shipped && !ordered && h.AgeSeconds > backupLate.Seconds() && h.Problem == "" {
+		h.Problem = fmt.Sprintf(unorderedShards, since)
 	}
 	return h
 }

@@ -10,17 +10,26 @@ import (
 // backupHistoryKey outlasts every plan, since a later one may return to an earlier target. backupState.planning guards its changes.
 const backupHistoryKey = records.Key[kv.BackupHistory]("backup-history")
 
-// followChains logs the chains that the shards write under a plan, and returns the history.
-func (k *Keeper) followChains(topology *kv.Topology, plan kv.BackupPlan) (*kv.BackupHistory, error) {
-	k.backup.planning.Lock()
-	defer k.backup.planning.Unlock()
-	old, err := backupHistoryKey.Get(k.leader.Log())
-	next := old.Follow(topology, plan.Given, k.client.Cluster().ID, rand.Uint64())
-	if err != nil || next.Serial == old.Serial || topology != k.latest() {
-		return &old, err
+// followChains logs this leadership, and the chains that the shards write under a plan. It returns the plan with both.
+// That names the leadership even if the log could not take it, so that no shard writes under the name of an earlier one.
+func (k *Keeper) followChains(topology *kv.Topology, plan kv.BackupPlan) (kv.BackupPlan, error) {
+	b := &k.backup
+	b.planning.Lock()
+	defer b.planning.Unlock()
+	if b.leadership == 0 && k.leader.Upgraded() {
+		b.leadership = rand.Uint64()
 	}
-	if err := k.leader.Commit(backupHistoryKey.Set(next).Repair()); err != nil {
-		return &old, err
+	h, err := backupHistoryKey.Get(k.leader.Log())
+	next, added := h.Under(b.leadership)
+	if topology == k.latest() {
+		next = next.Follow(topology, plan.Given, k.client.Cluster().ID, rand.Uint64())
 	}
-	return &next, nil
+	if err == nil && (added || next.Serial != h.Serial) {
+		if err = k.leader.Commit(backupHistoryKey.Set(next).Repair()); err == nil {
+			h = next
+		}
+	}
+	h.Leaderships = nil
+	plan.History, plan.Leadership = &h, b.leadership
+	return plan, err
 }

@@ -39,7 +39,7 @@ func TestTheBackupFollowsAShardWhileTheManagersDisksAreFull(t *testing.T) {
 	if _, err := k.followStore(topology); err != nil {
 		t.Errorf("no server gets the plan: %v", err)
 	}
-	if history, err := k.followChains(topology, plan); !history.Writes("new") {
+	if plan, err := k.followChains(topology, plan); !plan.History.Writes("new") {
 		t.Errorf("the new chain gets no base: %v", err)
 	}
 }

@@ -13,7 +13,8 @@
 //	CHAIN/log/AFTER-LAST-INSTANT-STATE     a segment: the commands in some entries of the log
 //	CHAIN/needs/INSTANT-SHARDS             the shards that have records from that instant on
 //	CHAIN/needs/generation-NUMBER-INSTANT  a generation that the shard had entered by that instant
-//	CHAIN/needs/tenure-INSTANT-NAME        a note under which one leader added the commits after that instant
+//	CHAIN/needs/tenure-INSTANT-NAME        the managers' leadership under which the commits after that instant were added
+//	CHAIN/needs/dated-AT-AFTER-FROM-NAMES  the timescales on which the commits are dated, as in a kv.Agreement
 //
 // The other shards note a shard's removal, each as a chain that has only one empty segment, and names their own.
 //

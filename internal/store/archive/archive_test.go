@@ -41,7 +41,7 @@ func (h history) base(chain string, index uint64, files ...string) {
 	for _, name := range files {
 		must.Pass(h.t, os.WriteFile(filepath.Join(dir, name), []byte(strings.TrimPrefix(name, "empty")), 0o600))
 	}
-	must.Pass(h.t, h.PutBase(h.t.Context(), chain, Base{index, kv.Instant(10 * index)}, dir, false))
+	must.Pass(h.t, h.PutBase(h.t.Context(), chain, Base{index, kv.Instant(10 * index)}, dir))
 }
 
 func (h history) catalog() Catalog { return must.Have(h.Catalog(h.t.Context(), EveryShard))(h.t) }

@@ -41,8 +41,8 @@ func hashIn(object string) string {
 // PutBase adds the files in dir to a chain as a base, and reads them all back before it lists that.
 //
 // It shares only objects of the chain's last base, which no pruning deletes. It gives the others names that were never used,
-// since a deletion that was given up may still land. With plain, the names are bare hashes, which is all that v0.7.0 reads.
-func (a *Archive) PutBase(ctx context.Context, chain string, b Base, dir string, plain bool) error {
+// since a deletion that was given up may still land.
+func (a *Archive) PutBase(ctx context.Context, chain string, b Base, dir string) error {
 	entries, err := os.ReadDir(dir)
 	if err != nil {
 		return err
@@ -52,9 +52,6 @@ func (a *Archive) PutBase(ctx context.Context, chain string, b Base, dir string,
 		return err
 	}
 	suffix, objects := fmt.Sprintf("-%d", b.Instant), map[string]string{}
-	if plain {
-		suffix = ""
-	}
 	if a.unlisted == nil {
 		a.unlisted = map[string]string{}
 	}

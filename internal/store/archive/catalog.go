@@ -22,13 +22,17 @@ type Chain struct {
 	objects []string // all, by their whole names, in order
 	needs   []need   // oldest first
 	entries []entry
-	tenure  tenure   // the last
+	tenures []tenure // oldest first
 	sources []Source // oldest first
+	// agreements are in order, and dated is what findDated makes of them.
+	agreements []kv.Agreement
+	dated      map[string][]kv.Period
 	// witness is set if the chain only notes a removal. It names the chain in whose history that happened.
 	witness string
 	// until, unless it is 0, is the last instant at which the chain was in the catalog's history.
-	until    kv.Instant
-	disowned bool // as isMarked says
+	until     kv.Instant
+	disowned  bool // as isMarked says
+	contested bool // its target is
 }
 
 // A Run is segments with no entry missing between them. It is never empty.
@@ -168,15 +172,18 @@ func (c *Chain) add(names []string) {
 		var n need
 		var e entry
 		var after kv.Instant
-		var history string
+		var writer string
+		var a kv.Agreement
 		switch name = strings.TrimPrefix(name, c.Name+"/"); {
 		case scans(name, segmentForm, &s.After, &s.Last, &s.Instant, &s.State):
 			log = append(log, s)
 		case scans(name, baseForm, &b.Index, &b.Instant):
 			c.Bases = append(c.Bases, b)
 		case scans(name, witnessForm, &c.witness):
-		case scans(name, tenureForm, &after, &history):
-			c.tenure.add(after, history)
+		case scans(name, tenureForm, &after, &writer):
+			c.addTenure(after, writer)
+		case scans(name, agreementForm, &a.At, &a.After, &a.From, &a.Timescales):
+			c.agreements = append(c.agreements, a)
 		case scans(name, entryForm, &e.generation, &e.by):
 			c.entries = append(c.entries, e)
 		case scans(name, needForm, &n.from, &n.shards):
@@ -185,7 +192,8 @@ func (c *Chain) add(names []string) {
 	}
 	slices.SortFunc(c.needs, func(a, b need) int { return cmp.Compare(a.from, b.from) })
 	slices.SortFunc(c.Bases, func(a, b Base) int { return cmp.Compare(a.Instant, b.Instant) })
-	c.Runs = runsOf(log)
+	slices.SortFunc(c.agreements, func(a, b kv.Agreement) int { return cmp.Compare(a.At, b.At) })
+	c.Runs, c.dated = runsOf(log), findDated(c.agreements)
 	c.sources = c.findSources()
 }
 

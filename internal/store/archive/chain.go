@@ -14,14 +14,15 @@ import (
 
 // The forms of the objects' names.
 const (
-	chainForm   = EveryShard + "%d-store-%d-%x-%d"
-	baseForm    = "bases/%d-%d"
-	segmentForm = "log/%020d-%d-%d-%s"
-	needForm    = "needs/%d-%s"
-	entryForm   = "needs/generation-%d-%d"
-	tenureForm  = "needs/tenure-%d-%s"
-	witnessForm = "witness-%s"
-	filesFolder = "/files/"
+	chainForm     = EveryShard + "%d-store-%d-%x-%d"
+	baseForm      = "bases/%d-%d"
+	segmentForm   = "log/%020d-%d-%d-%s"
+	needForm      = "needs/%d-%s"
+	entryForm     = "needs/generation-%d-%d"
+	tenureForm    = "needs/tenure-%d-%s"
+	agreementForm = "needs/dated-%d-%d-%d-%s"
+	witnessForm   = "witness-%s"
+	filesFolder   = "/files/"
 )
 
 // transfers is how many objects of one chain are fetched or deleted at once.

@@ -23,6 +23,8 @@ type Choice struct {
 	// Own, for a restore, gives the history of the managers that run it. Cluster is their identity.
 	Own     func(context.Context) (kv.BackupHistory, error)
 	Cluster uint64
+	// AnyOrder offers the instants across which the shards' order is not known too.
+	AnyOrder bool
 }
 
 // A Chosen is one history of a target.
@@ -60,10 +62,20 @@ func (a *Archive) choose(ctx context.Context, shards string, choice Choice) (non
 		}
 		fitting = all.openTo(noteOf(own), choice.Cluster)
 	}
-	offered := slices.Concat(all.openTo(note{}, 0), all.heads(), fitting)
-	for _, n := range distinct(offered) {
+	if choice.AnyOrder {
+		whole = whole.InAnyOrder()
+	}
+	offered, ownName := slices.Concat(all.openTo(note{}, 0), all.heads(), fitting), NameOf(own)
+	listed := distinct(slices.Clone(offered))
+	// Managers that were not restored know every leadership of their cluster, unless they began on old snapshots.
+	if _, noted := named(all.notes, ownName); noted && own.Cluster == choice.Cluster {
+		if n, differs := all.withoutTaken(whole, own); differs {
+			offered, listed, fitting, ownName = append(offered, n), append(listed, n), append(fitting, n), n.name
+		}
+	}
+	for _, n := range listed {
 		line := n.describe(all.narrow(whole, n)) + all.forkFrom(n)
-		if n.name == NameOf(own) {
+		if n.name == ownName {
 			line += ownHistory
 		}
 		chosen.Choices = append(chosen.Choices, line)
@@ -121,7 +133,7 @@ func (all histories) openTo(own note, cluster uint64) []note {
 func (n note) describe(catalog Catalog) string {
 	var began kv.Instant
 	for _, c := range catalog {
-		if n.Writes(c.Name) && len(c.sources) > 0 {
+		if (n.Writes(c.Name) || len(n.Chains) == 0) && len(c.sources) > 0 {
 			began = min(cmp.Or(began, c.sources[0].Base.Instant), c.sources[0].Base.Instant)
 		}
 	}

@@ -82,7 +82,7 @@ func TestNothingIsWrittenOrMissedUnderABareMountPoint(t *testing.T) {
 	h.failOnce("put", filesFolder, func() error {
 		return errors.Join(os.Rename(h.location, h.location+"-volume"), os.Mkdir(h.location, 0o700))
 	})
-	if err := h.PutBase(t.Context(), own, Base{2, 20}, files, false); err == nil || len(must.Have(os.ReadDir(h.location))(t)) > 0 {
+	if err := h.PutBase(t.Context(), own, Base{2, 20}, files); err == nil || len(must.Have(os.ReadDir(h.location))(t)) > 0 {
 		t.Errorf("the base gave %v, and left %v", err, h.paths("*/*"))
 	}
 	if err := h.Audit(t.Context(), kv.BackupProgress{Chain: own, Base: 10}, true); err == nil || errors.Is(err, ErrDamaged) {
@@ -158,7 +158,7 @@ func TestNoCallToATargetHangs(t *testing.T) {
 			h.log(own, 1, 4, Serving)
 			h.base(own, 1, "a")
 			h.failOnce(kind, "/bases/", func() error { <-ended; return errStalled })
-			err := h.PutBase(t.Context(), own, Base{2, 20}, t.TempDir(), false)
+			err := h.PutBase(t.Context(), own, Base{2, 20}, t.TempDir())
 			err = errors.Join(err, h.Prune(t.Context(), h.catalog(), own, 30))
 			if isRead := kind == "get" || kind == "list"; isRead && err != nil || !isRead && !errors.Is(err, errStalled) {
 				t.Errorf("a %s that hangs gave %v", kind, err)

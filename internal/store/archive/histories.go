@@ -159,6 +159,7 @@ func (all histories) past(n note) []note {
 
 // narrow returns the part of a catalog that is in one history. A chain that no note has, as one of v0.7.0, is in all.
 func (all histories) narrow(whole Catalog, n note) (catalog Catalog) {
+	_, noted := named(all.notes, n.name)
 	past, contested := all.past(n), len(all.heads()) > 1
 	for _, c := range whole {
 		if name := cmp.Or(c.witness, c.Name); anyHas(past, name) || !c.disowned && !anyHas(all.notes, name) {
@@ -167,11 +168,9 @@ func (all histories) narrow(whole Catalog, n note) (catalog Catalog) {
 	}
 	// Another cluster may have gone on with a chain that this one has left.
 	for _, c := range catalog {
-		if contested {
+		if c.contested = contested; contested || !noted {
 			c.endAt(n.Left(c.Name).Forked)
-			endIfUnseen(c, n, past)
 		}
-		all.endWhereTaken(c, catalog, n, past)
 		for _, next := range catalog {
 			if !n.Writes(c.Name) && n.Has(next.Name) && next.beganAfter(c) {
 				c.endAt(next.sources[0].Base.Instant - 1)

@@ -20,6 +20,7 @@ import (
 type site struct {
 	history
 	id, repeats uint64
+	leadership  uint64
 	logged      kv.BackupHistory
 	shards      []kv.BackupProgress
 	leaders     []Tenant
@@ -29,13 +30,13 @@ var numbers atomic.Uint64
 
 // found returns a cluster that has shipped the entries from 1 to 3.
 func found(t *testing.T, shards int) *site {
-	s := &site{history: inDirectory(t), id: 101, shards: make([]kv.BackupProgress, shards), leaders: make([]Tenant, shards)}
+	s := &site{history: inDirectory(t), id: 101, leadership: numbers.Add(1), shards: make([]kv.BackupProgress, shards), leaders: make([]Tenant, shards)}
 	return s.replaceShards().ship(1, 3)
 }
 
 // clone returns a cluster with copies of all the disks.
 func (s *site) clone() *site {
-	return &site{s.history, s.id, 0, s.logged, slices.Clone(s.shards), make([]Tenant, len(s.shards))}
+	return &site{s.history, s.id, 0, numbers.Add(1), s.logged, slices.Clone(s.shards), make([]Tenant, len(s.shards))}
 }
 
 // restoredAs returns managers that are restored from a backup of those of s.
@@ -71,6 +72,10 @@ func (s *site) restore(name string) *site {
 	return s.replaceShards()
 }
 
+func (s *site) plan() kv.BackupPlan {
+	return kv.BackupPlan{History: &s.logged, Leadership: s.leadership}
+}
+
 func (s *site) renew(managersRun bool) {
 	topology := kv.Topology{Map: new(kv.Map)}
 	for i, p := range s.shards {
@@ -81,12 +86,13 @@ func (s *site) renew(managersRun bool) {
 	}
 	for range outlivedAfter + 3 {
 		if managersRun {
+			s.logged, _ = s.logged.Under(s.leadership)
 			s.logged = s.logged.Follow(&topology, 0, s.id, numbers.Add(1))
 			s.repeats++
 		}
 		for i, p := range s.shards {
 			if p.Joined {
-				must.Pass(s.t, s.leaders[i].Renew(s.t.Context(), s.Archive, p.Chain, &s.logged, s.repeats))
+				must.Pass(s.t, s.leaders[i].Renew(s.t.Context(), s.Archive, p.Chain, s.plan(), s.repeats))
 			}
 		}
 	}
@@ -103,9 +109,18 @@ func (s *site) ship(base, last uint64) *site {
 
 func (s *site) shipShard(shard int, base, last uint64) {
 	chain := s.shards[shard].Chain
+	for entry := base; entry < last; entry++ {
+		end := must.Have(s.LogFrom(s.t.Context(), chain, 0))(s.t).End()
+		if end.Last <= entry {
+			s.noteTenure(shard, end.Instant)
+		}
+		s.log(chain, entry, entry+1, Serving)
+	}
 	s.base(chain, base)
-	s.log(chain, base, last, Serving)
-	must.Pass(s.t, s.leaders[shard].NoteTenure(s.t.Context(), s.Archive, chain, kv.Instant(10*base)))
+}
+
+func (s *site) noteTenure(shard int, after kv.Instant) {
+	must.Pass(s.t, s.leaders[shard].NoteTenure(s.t.Context(), s.Archive, s.shards[shard].Chain, after))
 }
 
 func (s *site) name() string { return NameOf(s.logged) }
@@ -311,11 +326,11 @@ func TestALeaderCanPruneATargetThatTakesNothing(t *testing.T) {
 	chain := s.shards[0].Chain
 	s.place = faulty{directory(s.location), func(call, _ string) error { return map[string]error{"put": syscall.ENOSPC}[call] }}
 	must.Pass(t, next.Enter(t.Context(), s.Archive, chain))
-	if err := next.Renew(t.Context(), s.Archive, chain, &s.logged, 0); !errors.Is(err, syscall.ENOSPC) || !next.MayPrune() {
+	if err := next.Renew(t.Context(), s.Archive, chain, s.plan(), 0); !errors.Is(err, syscall.ENOSPC) || !next.MayPrune() {
 		t.Errorf("the renewal gave %v; it may prune: %v", err, next.MayPrune())
 	}
 	s.place = directory(s.location)
-	if err := next.Renew(t.Context(), s.Archive, chain, &s.logged, 0); !errors.Is(err, ErrEnteredLate) {
+	if err := next.Renew(t.Context(), s.Archive, chain, s.plan(), 0); !errors.Is(err, ErrEnteredLate) {
 		t.Errorf("once there was room, the renewal gave %v", err)
 	}
 }

@@ -12,7 +12,9 @@ import (
 const (
 	labelName = "placewell"
 	// labelStart is followed by the cluster's name, and by a line with the store's number.
-	labelStart = "placewell continuous backup 4\n"
+	labelStart = "placewell continuous backup 5\n"
+	// unorderedLabelStart is that of v0.8.0, whose command would offer instants at which the shards' order is not known.
+	unorderedLabelStart = "placewell continuous backup 4\n"
 	// formerLabelStart is that of v0.7.0, whose labels name only the cluster.
 	formerLabelStart = "placewell continuous backup 3\n"
 )
@@ -26,6 +28,11 @@ type Owner struct {
 
 func (o Owner) label() string { return fmt.Sprintf("%s%s\n%d", labelStart, o.Cluster, o.Store) }
 
+// mayOwn reports whether a label is the one that this release, or an earlier one, gives the store's target.
+func (o Owner) mayOwn(label string) bool {
+	return strings.Replace(label, unorderedLabelStart, labelStart, 1) == o.label() || label == formerLabelStart+o.Cluster
+}
+
 // Claim labels the target as a store's, unless it is another's.
 func (a *Archive) Claim(ctx context.Context, owner Owner) error {
 	label, err := a.label(ctx)
@@ -33,9 +40,9 @@ func (a *Archive) Claim(ctx context.Context, owner Owner) error {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil || label == owner.label():
 		return err
-	case label != formerLabelStart+owner.Cluster:
+	case !owner.mayOwn(label):
 		return a.takenFrom(owner, label)
-	default:
+	case label == formerLabelStart+owner.Cluster:
 		catalog, err := a.Catalog(ctx, EveryShard)
 		if err != nil {
 			return err
@@ -50,7 +57,7 @@ func (a *Archive) Claim(ctx context.Context, owner Owner) error {
 // CheckClaim fails unless the target has the store's label. A directory that is not mounted has none.
 func (a *Archive) CheckClaim(ctx context.Context, owner Owner) error {
 	label, err := a.label(ctx)
-	if err == nil && label != owner.label() && label != formerLabelStart+owner.Cluster {
+	if err == nil && !owner.mayOwn(label) {
 		return a.takenFrom(owner, label)
 	}
 	return err
@@ -73,7 +80,8 @@ func (a *Archive) label(ctx context.Context) (string, error) {
 		return "", fmt.Errorf("no backup can be read at %s: %w", a.location, err)
 	}
 	label := string(content)
-	if !strings.HasPrefix(label, labelStart) && !strings.HasPrefix(label, formerLabelStart) {
+	begins := func(start string) bool { return strings.HasPrefix(label, start) }
+	if !begins(labelStart) && !begins(unorderedLabelStart) && !begins(formerLabelStart) {
 		return "", fmt.Errorf("%w, or is from a later release: its label does not start with %q", ErrDamaged, labelStart)
 	}
 	return label, nil

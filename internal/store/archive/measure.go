@@ -139,7 +139,7 @@ func (c Catalog) removed(store uint64, shard int, from, to kv.Instant) bool {
 	})
 }
 
-// Restores reports whether every shard that had records at an instant can be given as of it.
+// Restores reports whether every shard that had records at an instant can be given as of it, from one cluster and in a known order.
 func (c Catalog) Restores(at kv.Instant) bool {
 	given := c.At(at)
 	for _, s := range given {
@@ -149,28 +149,5 @@ func (c Catalog) Restores(at kv.Instant) bool {
 			}
 		}
 	}
-	return len(given) > 0
-}
-
-// Latest is the backup's measure: the last instant to which it restores the store, or 0.
-func (c Catalog) Latest() kv.Instant { return c.latestBy(math.MaxUint64) }
-
-// latestBy is Latest among the instants up to a limit.
-func (c Catalog) latestBy(limit kv.Instant) kv.Instant {
-	last := c.lastStore()
-	c = slices.DeleteFunc(slices.Clone(c), func(chain *Chain) bool { return chain.Store != last })
-	candidates := []kv.Instant{limit}
-	for _, w := range c.Windows() {
-		candidates = append(candidates, w.From-1, w.To)
-		for _, n := range w.needs {
-			candidates = append(candidates, n.from-1)
-		}
-	}
-	slices.Sort(candidates)
-	for _, at := range slices.Backward(slices.Compact(candidates)) {
-		if at <= limit && c.Restores(at) {
-			return at
-		}
-	}
-	return 0
+	return len(given) > 0 && inCommon(given, at, (*Chain).leadershipsAt) && inCommon(given, at, (*Chain).timescalesAt)
 }

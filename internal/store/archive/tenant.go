@@ -31,8 +31,9 @@ type Tenant struct {
 	Term, Process uint64
 
 	notes []note
-	// history names the note of the last Renew, if that had the chain, and tenure the object that NoteTenure last put.
-	history, tenure string
+	// leadership is that of the last Renew.
+	leadership uint64
+	tenure     notedTenure
 	// seen has, for each objection that may be due, the count of the plan's repeats when its cause was first listed.
 	seen                       map[string]uint64
 	noted, mayPrune, contested atomic.Bool
@@ -67,7 +68,7 @@ func (t *Tenant) Enter(ctx context.Context, a *Archive, chain string) error {
 	if err != nil {
 		return err
 	}
-	t.notes = all.notes
+	t.notes, t.tenure = all.notes, notedTenure{}
 	t.company.Store("")
 	for _, n := range all.notes {
 		if n.Writes(chain) {
@@ -105,9 +106,11 @@ func (a *Archive) CloseChain(ctx context.Context, chain string) error {
 	return a.putPacked(ctx, fmt.Sprintf(writerForm, uint64(math.MaxUint64), 0, chain), nil)
 }
 
-// Renew must succeed before each round of shipping. The history is the managers' latest, or nil
-// if they keep none, as those of v0.7.0. Repeats counts how often they have given any.
-func (t *Tenant) Renew(ctx context.Context, a *Archive, chain string, history *kv.BackupHistory, repeats uint64) error {
+// Renew must succeed before each round of shipping. It takes the History and Leadership of the last plan that any
+// managers have given. The history is nil if the store has no managers. Repeats counts how often they have given a plan.
+func (t *Tenant) Renew(ctx context.Context, a *Archive, chain string, last kv.BackupPlan, repeats uint64) error {
+	history := last.History
+	t.leadership = last.Leadership
 	all, err := a.readHistories(ctx, t.notes)
 	if err != nil {
 		return err
@@ -124,7 +127,6 @@ func (t *Tenant) Renew(ctx context.Context, a *Archive, chain string, history *k
 	}
 	if history == nil || !history.Writes(chain) {
 		t.noted.Store(history == nil)
-		t.history = ""
 		return nil
 	}
 	own := noteOf(*history)
@@ -134,7 +136,6 @@ func (t *Tenant) Renew(ctx context.Context, a *Archive, chain string, history *k
 		}
 	}
 	t.keepCompany(own)
-	t.history = own.name
 	t.noted.Store(true)
 	for _, later := range all.notes {
 		if all.claims(later, own) && !later.Writes(chain) {

@@ -13,17 +13,27 @@ import (
 
 // Survey lists what a shard must know to prune: its own chains, and the instants that the others cover.
 // The first shard also sees to the chains of those that are gone.
-func (a *Archive) Survey(ctx context.Context, settings kv.Settings) (all Catalog, _ error) {
+func (a *Archive) Survey(ctx context.Context, settings kv.Settings) (Catalog, error) {
 	m := settings.Map
+	return a.eachChain(ctx, m, func(c *Chain) error {
+		gone := c.Store < m.Store() || c.Shard >= len(m.Shards) || m.Removed(c.Shard)
+		if c.Shard != settings.Index && (!gone || settings.Index != m.Present()[0]) {
+			c.outline()
+		}
+		return nil
+	})
+}
+
+// eachChain lists the chains of one shard after another, and lets shrink make each smaller before it lists the next shard's.
+func (a *Archive) eachChain(ctx context.Context, m *kv.Map, shrink func(*Chain) error) (all Catalog, _ error) {
 	for shard := 0; ; shard++ {
 		chains, err := a.Catalog(ctx, OneShard(shard))
 		if err != nil || shard >= len(m.Shards) && len(chains) == 0 {
 			return all, err
 		}
 		for _, c := range chains {
-			gone := c.Store < m.Store() || shard >= len(m.Shards) || m.Removed(shard)
-			if shard != settings.Index && (!gone || settings.Index != m.Present()[0]) {
-				c.outline()
+			if err := shrink(c); err != nil {
+				return nil, err
 			}
 		}
 		all = append(all, chains...)
@@ -55,6 +65,7 @@ func (a *Archive) Prune(ctx context.Context, catalog Catalog, own string, horizo
 	if err != nil {
 		return err
 	}
+	unneeded = append(unneeded, chain.notesBefore(kept[0].Instant)...)
 	for _, c := range catalog {
 		if c != chain && c.End().Instant < min(horizon, kept[0].Instant) {
 			unneeded = append(unneeded, c.objects...)
@@ -66,6 +77,19 @@ func (a *Archive) Prune(ctx context.Context, catalog Catalog, own string, horizo
 		deleting.Go(func() error { return a.remove(ctx, name) })
 	}
 	return deleting.Wait()
+}
+
+// notesBefore returns the tenures and agreements that a later one had replaced before an instant.
+func (c *Chain) notesBefore(at kv.Instant) (names []string) {
+	for _, t := range c.tenures[:max(c.tenuresBefore(at)-1, 0)] {
+		for _, name := range t.names {
+			names = append(names, tenureName(c.Name, t.after, name))
+		}
+	}
+	for i := 1; i < len(c.agreements) && c.agreements[i].At < at; i++ {
+		names = append(names, agreementName(c.Name, c.agreements[i-1]))
+	}
+	return names
 }
 
 // dropBases deletes those before the last sound one that gives the horizon, and returns the rest.

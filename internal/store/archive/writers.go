@@ -4,78 +4,113 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
-// A clone goes on with the chain of a shard that was down since the snapshot, so two histories may list one chain.
-// This file finds where such a chain ceases to be a history's, so that no instant has the shards of two clusters.
+// A clone goes on with the chain of a shard that was down since the snapshot, so two clusters may write one chain in turn.
+// But a clone's managers must elect a leader, and each leadership draws a random name. A chain says under which it was
+// written. An instant is one cluster's if, for one leadership, every shard's log had reached that instant under it.
 
-// A tenure says that a leader has added the commits after an instant to a chain, while its managers had some histories.
+// leadershipPrefix begins the name of a leadership. In its place, v0.8.0 named the note of the managers' history.
+const leadershipPrefix = "lead"
+
+func leadershipName(id uint64) string { return fmt.Sprintf("%s%x", leadershipPrefix, id) }
+
+func isLeadership(name string) bool { return strings.HasPrefix(name, leadershipPrefix) }
+
+// A tenure says under which leaderships the commits after an instant were about to be added to a chain.
+// If there are several, all but one were interrupted.
 type tenure struct {
 	after kv.Instant
-	notes []string
+	names []string
 }
 
-// NoteTenure records the history of the last Renew in a chain. The tenant must have added commits to it, which follow after.
+// NoteTenure must be called before each segment is put, with the instant of the chain's end. The tenure is
+// noted again after its first segment, which shows that it was not one of those that were interrupted.
 func (t *Tenant) NoteTenure(ctx context.Context, a *Archive, chain string, after kv.Instant) error {
-	name := chain + "/" + fmt.Sprintf(tenureForm, after, t.history)
-	if t.history == "" || name == t.tenure {
+	same := t.tenure.leadership == t.leadership
+	if t.leadership == 0 || same && (t.tenure.repeated || t.tenure.after == after) {
 		return nil
 	}
-	err := a.putPacked(ctx, name, nil)
+	err := a.putPacked(ctx, tenureName(chain, after, leadershipName(t.leadership)), nil)
 	if err == nil {
-		t.tenure = name
+		t.tenure = notedTenure{t.leadership, after, same}
 	}
 	return err
 }
 
-// add keeps the last tenure. That one's cluster has all of the chain in its log.
-func (t *tenure) add(after kv.Instant, name string) {
-	if after > t.after {
-		*t = tenure{after: after}
-	}
-	if after == t.after {
-		t.notes = append(t.notes, name)
-	}
+// A notedTenure is the last that a Tenant has put.
+type notedTenure struct {
+	leadership uint64
+	after      kv.Instant
+	repeated   bool
 }
 
-// lastWriters returns the notes of a chain's last tenure.
-func (all histories) lastWriters(c *Chain) []note {
-	return slices.DeleteFunc(slices.Clone(all.notes), func(n note) bool { return !slices.Contains(c.tenure.notes, n.name) })
+func tenureName(chain string, after kv.Instant, name string) string {
+	return chain + "/" + fmt.Sprintf(tenureForm, after, name)
 }
 
-// apart reports whether two notes cannot both be one cluster's.
-func (all histories) apart(a, b note) bool {
-	follows := func(later, earlier note) bool {
-		_, descends := named(all.past(later), earlier.name)
-		return descends && !slices.Contains(all.objects, earlier.outlived(later))
+// addTenure keeps the tenures in order.
+func (c *Chain) addTenure(after kv.Instant, name string) {
+	i := c.tenuresBefore(after)
+	if i == len(c.tenures) || c.tenures[i].after != after {
+		c.tenures = slices.Insert(c.tenures, i, tenure{after: after})
 	}
-	return !follows(a, b) && !follows(b, a)
+	c.tenures[i].names = append(c.tenures[i].names, name)
 }
 
-// endWhereTaken ends a chain of n's catalog if its last writer is outside n's past, and apart from that of a chain which n writes.
-func (all histories) endWhereTaken(c *Chain, catalog Catalog, n note, past []note) {
-	for _, taker := range all.lastWriters(c) {
-		if _, known := named(past, taker.name); known {
-			continue
+// tenuresBefore counts those that began before an instant. The last of them added the commit at that instant.
+func (c *Chain) tenuresBefore(at kv.Instant) int {
+	if i := slices.IndexFunc(c.tenures, func(t tenure) bool { return t.after >= at }); i >= 0 {
+		return i
+	}
+	return len(c.tenures)
+}
+
+// leadershipsAt returns those under which the shard is known to have had the chain's log up to an instant.
+// The notes that v0.8.0 named tell clusters apart only where the target is contested, and v0.7.0 named nothing.
+func (c *Chain) leadershipsAt(at kv.Instant) (names []string, said bool) {
+	begun := c.tenuresBefore(at)
+	if begun == 0 {
+		return nil, false
+	}
+	writers := c.tenures[begun-1].names
+	if len(writers) == 1 || !slices.ContainsFunc(writers, isLeadership) {
+		names = slices.Clone(writers)
+	}
+	for _, later := range c.tenures[begun:] {
+		names = append(names, later.names...)
+	}
+	return names, c.contested || every(writers, isLeadership)
+}
+
+// takenAfter returns the instant since which a chain has been written under none of some leaderships, or 0.
+func (c *Chain) takenAfter(own []uint64) (after kv.Instant) {
+	foreign := func(name string) bool {
+		return isLeadership(name) && !slices.ContainsFunc(own, func(id uint64) bool { return leadershipName(id) == name })
+	}
+	for _, t := range slices.Backward(c.tenures) {
+		if !slices.ContainsFunc(t.names, foreign) {
+			break
 		}
-		for _, own := range catalog {
-			rival := func(writer note) bool { return all.apart(writer, taker) }
-			if n.Writes(own.Name) && !slices.Contains(own.tenure.notes, taker.name) && slices.ContainsFunc(all.lastWriters(own), rival) {
-				c.endAt(max(c.tenure.after, taker.Left(own.Name).Forked, 1))
-			}
-		}
+		after = max(t.after, 1)
 	}
+	return after
 }
 
-// endIfUnseen ends a chain at a fork of one that was written beside it, unless n's managers have seen it written since.
-func endIfUnseen(c *Chain, n note, past []note) {
-	for _, left := range n.Former {
-		beside := func(m note) bool { return m.Writes(c.Name) && m.Writes(left.Name) }
-		since := func(m note) bool { return m.Writes(c.Name) && m.Left(left.Name).Forked != 0 }
-		if left.Forked != 0 && slices.ContainsFunc(past, beside) && !slices.ContainsFunc(past, since) {
-			c.endAt(max(left.Forked, n.Left(c.Name).Forked))
+// withoutTaken returns some managers' history with its chains ended where other managers took them, if that changes its latest instant.
+// It does when a clone has run every shard, and the original has run none since. Only the original's managers can tell.
+func (all histories) withoutTaken(whole Catalog, own kv.BackupHistory) (_ note, differs bool) {
+	catalog, ended := all.narrow(whole, noteOf(own)), own
+	ended.Chains, ended.Former = slices.Clone(own.Chains), slices.Clone(own.Former)
+	for _, c := range catalog {
+		if after := c.takenAfter(own.Leaderships); after != 0 && own.Writes(c.Name) {
+			ended.Chains = slices.DeleteFunc(ended.Chains, func(name string) bool { return name == c.Name })
+			ended.Former = slices.Insert(ended.Former, 0, kv.FormerChain{Name: c.Name, Forked: after})
 		}
 	}
+	n := noteOf(ended)
+	return n, all.narrow(whole, n).Latest() < catalog.Latest()
 }

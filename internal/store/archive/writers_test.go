@@ -1,12 +1,16 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 // shipOnly is ship while every other shard is down.
@@ -87,11 +91,125 @@ func TestARestoreOfAForkedHistoryKeepsTheFork(t *testing.T) {
 func TestACloneOfOnlyAShardThatIsDownIsNoPartOfTheOriginal(t *testing.T) {
 	t.Parallel()
 	original := found(t, 2)
-	original.clone().shipOnly(1, 3, 9)
+	clone := original.clone().shipOnly(1, 3, 9)
 	original.shipOnly(0, 3, 8)
-	var wrong error
-	if latest := must.Have(original.choose(original.name()))(t).Latest(); latest != 30 {
-		wrong = fmt.Errorf("the original's history has the clone's commits up to %d", latest)
+	for _, reader := range []*site{original, clone, original.restoredAs(102)} {
+		reader.wantFrom("", original, 30)
 	}
-	knownbug.Expect(t, "backup-history-mixes-two-clusters", wrong)
+	catalog := original.catalog()
+	if err := catalog.InAnyOrder().Check(50); catalog.Latest() != 30 || !strings.Contains(fmt.Sprint(err), "two clusters") {
+		t.Errorf("with no managers to ask, the history ends at %d, and a later instant gives %v", catalog.Latest(), err)
+	}
+}
+
+// elect gives the managers a new leader.
+func (s *site) elect() *site {
+	s.leadership = numbers.Add(1)
+	s.renew(true)
+	return s
+}
+
+func TestElectionsOfTheManagersEndNoChain(t *testing.T) {
+	t.Parallel()
+	s := found(t, 2)
+	restored := s.restoredAs(102)
+	s.elect().shipOnly(0, 3, 5).elect().elect().shipOnly(0, 5, 7).shipOnly(1, 3, 6).elect().shipOnly(0, 7, 9)
+	s.shards[1].Joined = true
+	s.wantFrom("", s, 60)
+	restored.wantFrom("", s, 60)
+	restored.ship(6, 9).ship(9, 10).wantFrom("", s, 100)
+	if periods := s.catalog().Periods(); len(periods) != 1 {
+		t.Errorf("the backup restores %v", periods)
+	}
+}
+
+// ownName returns the history that a refusal marks as the managers' own.
+func (s *site) ownName() (name string) {
+	s.t.Helper()
+	_, err := s.choose("")
+	for line := range strings.Lines(fmt.Sprint(err)) {
+		if strings.Contains(line, ownHistory) && errors.Is(err, ErrWhichHistory) {
+			return strings.TrimSuffix(strings.Fields(line)[1], ":")
+		}
+	}
+	s.t.Fatalf("a restore that names no history gave %v", err)
+	return ""
+}
+
+func TestACloneOfAStoreThatIsAllDownIsNotRestoredUnasked(t *testing.T) {
+	t.Parallel()
+	for _, shards := range []int{1, 2} {
+		original := found(t, shards)
+		clone := original.clone().ship(3, 9)
+		clone.wantFrom("", clone, 90)
+		name := original.ownName()
+		original.elect().wantFrom(name, original, 30)
+		original.wantFrom(clone.name(), clone, 90) // The original may be the one that began on old snapshots.
+		original.restore(name).ship(10, 12).wantOwnByName(120)
+		if chosen := must.Have(original.choose(original.name()))(t); chosen.Restores(50) || !chosen.Restores(30) {
+			t.Errorf("the restored store's past has %v", chosen.Periods())
+		}
+	}
+}
+
+func TestALeaderThatWasInterruptedTakesNoChain(t *testing.T) {
+	t.Parallel()
+	original := found(t, 2)
+	clone := original.clone()
+	clone.renew(true)
+	clone.noteTenure(1, 30)
+	original.wantFrom("", original, 30)
+	original.ship(3, 6).wantFrom("", original, 60)
+
+	original.renew(true)
+	original.noteTenure(1, 60)
+	original.clone().shipOnly(1, 6, 9)
+	original.shipOnly(0, 6, 9).wantFrom("", original, 60)
+}
+
+// asWrittenByV08 gives each tenure the name of its cluster's note, as v0.8.0 did.
+func asWrittenByV08(t *testing.T, sites ...*site) {
+	for _, s := range sites {
+		for _, path := range must.Have(filepath.Glob(s.location + "/*/needs/tenure-*-" + leadershipName(s.leadership)))(t) {
+			must.Pass(t, os.Rename(path, strings.Replace(path, leadershipName(s.leadership), s.name(), 1)))
+		}
+	}
+}
+
+func TestTheTenuresOfAnEarlierReleaseStillTellClustersApart(t *testing.T) {
+	t.Parallel()
+	original := found(t, 2)
+	clone := original.clone().fork(0, 20).ship(3, 9)
+	original.shipOnly(0, 3, 8)
+	asWrittenByV08(t, original, clone)
+	original.wantFrom(original.name(), original, 30)
+	clone.wantFrom(clone.name(), clone, 90)
+}
+
+func TestABackupIsWholeThroughAnUpgradeOfOneShardAfterAnother(t *testing.T) {
+	t.Parallel()
+	s := found(t, 2)
+	s.shipOnly(1, 3, 8)
+	asWrittenByV08(t, s)
+	s.elect().shipOnly(0, 3, 9)
+	s.shards[1].Joined = true
+	s.wantFrom("", s, 80)
+}
+
+func TestPruningKeepsTheNotesThatItsInstantsNeed(t *testing.T) {
+	t.Parallel()
+	s := found(t, 2)
+	for entry := uint64(3); entry < 12; entry += 3 {
+		for _, p := range s.shards {
+			at := kv.Instant(10*entry + 1)
+			must.Pass(t, s.NoteNeed(t.Context(), p.Chain, 0, "11"))
+			must.Pass(t, s.NoteAgreement(t.Context(), p.Chain, kv.Agreement{At: at, After: at - 1, From: at, Timescales: kv.Timescales(fmt.Sprint("all.", entry))}))
+		}
+		s.elect().ship(entry, entry+3)
+	}
+	must.Pass(t, s.Prune(t.Context(), s.catalog(), s.shards[0].Chain, 100))
+	catalog := s.catalog()
+	if pruned := catalog[0]; len(pruned.agreements) != 2 || len(pruned.tenures) != 3 || !slices.Equal(catalog.Periods(), []kv.Period{{From: 90, To: 120}}) {
+		t.Errorf("%v and %v are left, which restore %v", pruned.agreements, pruned.tenures, catalog.Periods())
+	}
 }

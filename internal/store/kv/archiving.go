@@ -33,7 +33,6 @@ type BackupTarget struct {
 func (t BackupTarget) String() string { return t.Location }
 
 // A BackupPlan is an operator's order to back the store up or, if it has no Target, to stop.
-// A manager of v0.7.0 orders a stop with the zero value.
 type BackupPlan struct {
 	// Given is when the order was given. Each is later than the last, and no shard goes back to an earlier one.
 	Given     Instant
@@ -44,10 +43,9 @@ type BackupPlan struct {
 	InForce Instant `cbor:",omitempty"`
 	// AtLeastAsBefore tells the managers that Retention is only a default, which must not shorten that of the last plan.
 	AtLeastAsBefore bool `cbor:",omitempty"`
-	// History comes from the managers, unless some run v0.7.0.
-	History *BackupHistory `cbor:",omitempty"`
-	// Clocks has a time that each shard's clock has reached, for a leader that cannot ask that shard.
-	Clocks map[int]Instant `cbor:",omitempty"`
+	// History is that of the managers that give the plan, without its Leaderships. Leadership is theirs, or 0 while some run v0.8.0.
+	History    *BackupHistory `cbor:",omitempty"`
+	Leadership uint64         `cbor:",omitempty"`
 }
 
 // Stops reports whether p orders no backup.
@@ -102,6 +100,10 @@ type BackupProgress struct {
 	Ended bool `cbor:",omitempty"`
 	// Damage says what the target was found to have lost, until a new base makes up for it.
 	Damage string `cbor:",omitempty"`
+	// Damaged is when the target was last found to have lost anything under this plan.
+	Damaged Instant `cbor:",omitempty"`
+	// Agreed is the last Agreement that the chain has.
+	Agreed Agreement `cbor:",omitzero"`
 	// Fork is set if the chain began with one.
 	Fork Fork `cbor:",omitzero"`
 
@@ -121,6 +123,19 @@ type BackupProgress struct {
 
 // Stopped reports whether the shard's last order, if any, was to make no backup.
 func (p BackupProgress) Stopped() bool { return p.Target == "" && p.Chain == "" }
+
+// A Period has the instants from one to another, and those two.
+type Period struct{ From, To Instant }
+
+// A BackupExtent is what a listing of a continuous backup has shown.
+type BackupExtent struct {
+	// Listed is the shard's instant when the listing began.
+	Listed Instant
+	// Oldest is the first instant to which the store can be restored, or 0.
+	Oldest Instant
+	// Held has, in order, the periods for which the target has every shard, whether or not their order is known.
+	Held []Period
+}
 
 // LogWanted names the entries that follow After, in the log of a replica group's leader of a term.
 type LogWanted struct{ Group, Term, After uint64 }

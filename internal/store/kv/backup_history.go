@@ -9,6 +9,9 @@ import (
 // mostFormer bounds a history's former chains. The target's earlier notes have the rest.
 const mostFormer = 4 * MaxShards
 
+// mostLeaderships bounds a history's leaderships. A restore asks which history it should read if the last that wrote has been forgotten.
+const mostLeaderships = 256
+
 // A BackupHistory lists the chains of a continuous backup that one cluster's managers have seen their store write.
 // A copy of the cluster may have the original's every name and number, so nothing else tells their chains apart.
 type BackupHistory struct {
@@ -19,6 +22,8 @@ type BackupHistory struct {
 	Serial, Cluster uint64
 	// Line changes wherever a copy may have branched off: when other managers go on with other chains, or a shard goes on from older disks.
 	Line uint64
+	// Leaderships has the random number that each leader of these managers drew, the latest first. It is no part of the history's name or note.
+	Leaderships []uint64 `cbor:",omitempty" json:"-"`
 }
 
 // A FormerChain is one that a shard has left.
@@ -54,9 +59,19 @@ func (h BackupHistory) Knows(other BackupHistory) bool {
 	return !slices.ContainsFunc(other.Chains, func(chain string) bool { return !h.Has(chain) })
 }
 
+// Under returns the history with a leadership as its latest, and whether it had to be added. Zero is none.
+func (h BackupHistory) Under(leadership uint64) (_ BackupHistory, added bool) {
+	if leadership == 0 || slices.Contains(h.Leaderships, leadership) {
+		return h, false
+	}
+	h.Leaderships = slices.Concat([]uint64{leadership}, h.Leaderships[:min(len(h.Leaderships), mostLeaderships-1)])
+	return h, true
+}
+
 // Restored returns the history of a store once an order has been carried out.
 func (h BackupHistory) Restored(order RestoreOrder) BackupHistory {
 	from := order.History
+	from.Leaderships = h.Leaderships
 	if order.Rival || slices.ContainsFunc(h.Chains, func(chain string) bool { return from.Left(chain).Forked != 0 }) {
 		return from
 	}
@@ -81,7 +96,7 @@ func (h BackupHistory) all() (chains []FormerChain) {
 
 // Follow returns the history that some managers have after a look at the shards that obey a plan. Line is a number that is not in use.
 func (h BackupHistory) Follow(topology *Topology, plan Instant, cluster, line uint64) BackupHistory {
-	next := BackupHistory{Serial: h.Serial + 1, Cluster: h.Cluster, Line: h.Line}
+	next := BackupHistory{Serial: h.Serial + 1, Cluster: h.Cluster, Line: h.Line, Leaderships: h.Leaderships}
 	forks, shards := map[string]Instant{}, topology.Map.Present()
 	known, changed := BackupHistory{Former: h.all()}, len(h.Chains) > len(shards)
 	for _, i := range shards {

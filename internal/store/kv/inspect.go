@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -74,9 +73,8 @@ type Inspection struct {
 	Restore RestoreMark `cbor:",omitzero"`
 	// Backup says how far its continuous backup has come.
 	Backup BackupProgress `cbor:",omitzero"`
-	// Time is set if it is backed up. Most of its servers' clocks had reached that when the account was Heard.
-	Time  Instant    `cbor:",omitempty"`
-	Heard clock.Time `cbor:"-"`
+	// Extent is what the leader last found in the backup's target, if it has looked.
+	Extent *BackupExtent `cbor:",omitempty"`
 
 	server string // that gave the account
 }
@@ -150,7 +148,6 @@ func (c *Client) inspect(ctx context.Context, want ShardID, servers []string) In
 				stranger = reply
 			}
 		case reply.Answered(), reply.Empty && reply.Members != nil:
-			reply.Heard = clock.Now()
 			return c.compare(ctx, reply, slices.DeleteFunc(asked, func(address string) bool { return address == reply.server }))
 		case !reply.Empty:
 			ask(reply.Leader)

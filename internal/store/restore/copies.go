@@ -64,7 +64,13 @@ func (c *shardCopy) change(edit func(*shard.Batch) error) error {
 // Fetch builds the store as of an instant, or the latest one if that is 0, in a new directory within scratch.
 func Fetch(ctx context.Context, from *archive.Archive, catalog archive.Catalog, at kv.Instant, scratch string) (*Past, error) {
 	if at = cmp.Or(at, catalog.Latest()); at == 0 {
+		at = catalog.InAnyOrder().Latest() // Check gives the reason.
+	}
+	if at == 0 {
 		return nil, fmt.Errorf("the backup does not have the files of every shard yet; it has %v", catalog.Windows())
+	}
+	if err := catalog.Check(at); err != nil {
+		return nil, err
 	}
 	dir, err := os.MkdirTemp(scratch, "placewell-restore-")
 	if err != nil {
@@ -200,7 +206,7 @@ func (p *Past) assignSlots(catalog archive.Catalog) error {
 		}
 	}
 	if len(missing) > 0 || doubtful {
-		return fmt.Errorf("the backup does not have every shard as of %v; it has %v", p.At, catalog.Windows())
+		return fmt.Errorf("the backup does not have every shard as of %v; %s; it has %v", p.At, catalog.Nearest(p.At), catalog.Windows())
 	}
 	return nil
 }

@@ -25,6 +25,8 @@ const (
 	pollEvery = 200 * time.Millisecond
 	// settleWithin is how long a shard has to ship its last commits, and its servers to start empty.
 	settleWithin = 30 * time.Second
+	// promisedLag is the most that a backup should lack.
+	promisedLag = 5 * time.Second
 )
 
 // A Store is an order to put the whole store back as it was at an instant.
@@ -67,8 +69,14 @@ func (r *Store) Run(ctx context.Context) (err error) {
 	}
 	catalog := r.chosen.Catalog
 	at := cmp.Or(r.At, catalog.Latest())
+	if err := catalog.Check(at); err != nil {
+		return err
+	}
 	if _, err := r.check(ctx, catalog, at); err != nil {
 		return err
+	}
+	if unordered := catalog.InAnyOrder().Latest(); r.At == 0 && at != 0 && unordered.Time().Sub(at.Time()) > promisedLag {
+		r.Say(fmt.Sprintf("the backup goes on to %v, but the order of the shards' writes after %v is not known; --accept-reordering restores those too", unordered, at))
 	}
 	r.attempt, r.shards = kv.NewAttempt(), nil
 	if err := r.enter(ctx, kv.Fetching); err != nil {

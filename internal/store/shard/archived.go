@@ -36,6 +36,38 @@ func (b *Batch) NoteProgress(p kv.BackupProgress) {
 	b.set(ProgressKey, row)
 }
 
+// agreementKey is the row of the last kv.Agreement.
+const agreementKey = "bt"
+
+// parseAgreement takes a row that it cannot read for none, which the next batch replaces.
+func parseAgreement(row []byte) (a kv.Agreement) {
+	if cbor.Unmarshal(row, &a) != nil {
+		return kv.Agreement{}
+	}
+	return a
+}
+
+// Agreement returns the last one, which is zero if there is none.
+func (v *View) Agreement() kv.Agreement { return parseAgreement(v.row(agreementKey)) }
+
+// NoteAgreement replaces the Agreement.
+func (b *Batch) NoteAgreement(a kv.Agreement) {
+	row, _ := cbor.Marshal(a) // Numbers and strings always encode.
+	b.set(agreementKey, row)
+}
+
+// AgreementIn returns the Agreement that is among the rows of a commit, or the zero value.
+func AgreementIn(rows iter.Seq2[[]byte, []byte]) kv.Agreement {
+	for key, value := range rows {
+		if string(key) == agreementKey {
+			return parseAgreement(value)
+		} else if string(key) > agreementKey {
+			break
+		}
+	}
+	return kv.Agreement{}
+}
+
 // Stop stops the shard, unless it is empty.
 func (b *Batch) Stop() {
 	if b.settings.shards != nil {

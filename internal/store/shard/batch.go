@@ -38,6 +38,7 @@ type Batch struct {
 	dropFrom, dropTo string
 	// elapsed is the time that was seen to pass since the last batch, and wall the time since 1970, or 0.
 	elapsed, wall time.Duration
+	previous      kv.Instant // of the commit before
 
 	// Reserved, if it is set, names the keys that no rider may lock.
 	Reserved func(kv.Key) bool
@@ -66,7 +67,8 @@ func NewBatch(txn engine.Txn, writes []*kv.Request) *Batch {
 		b.advance(surely(b.elapsed))
 	}
 	b.head.reading = reading
-	b.After(b.head.instant)
+	b.previous = b.head.instant
+	b.After(b.previous)
 	b.expire(minExpiry + 2*len(writes))
 	return b
 }

@@ -14,3 +14,8 @@ func (b *Batch) After(earlier kv.Instant) {
 		b.head.instant = max(b.head.instant, earlier+1)
 	}
 }
+
+// Previous returns the instant of the commit before the batch, and whether that was made in another term.
+func (b *Batch) Previous() (_ kv.Instant, inAnotherTerm bool) {
+	return b.previous, b.last.Clock != b.reading.Clock
+}

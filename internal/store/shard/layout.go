@@ -7,6 +7,7 @@
 //
 //	a giver              how far the latest move from that shard has come
 //	b                    how far the continuous backup has come
+//	bt                   the timescales on which commits are dated
 //	c                    settings: map, floor and owned slots
 //	d id                 the key of a record that changed while it was being moved
 //	g number             a stamp: the revision counter at the latest deletion in some slots
