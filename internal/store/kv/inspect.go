@@ -62,6 +62,11 @@ type Inspection struct {
 	Doubtful, Restarted bool `cbor:",omitempty"`
 	// Database is the engine.Reading.Database of the server that gave the account.
 	Database uint64 `cbor:",omitempty"`
+	// Cluster and Start are those of its engine.Reading. A server of an empty shard gives them too.
+	Cluster, Start uint64 `cbor:",omitempty"`
+	// Unrecorded means that the database is a former standby which the rows do not name as synchronous.
+	// Nameless means that its synchronous standby has no name that the rows could record.
+	Unrecorded, Nameless bool `cbor:",omitempty"`
 	// Split names two servers that use different databases, and Unheard one that did not show its own.
 	Split, Unheard string `cbor:"-"`
 	// Keeps lists the slots that it owns or is giving up.
@@ -152,6 +157,8 @@ func (c *Client) inspect(ctx context.Context, want ShardID, servers []string) In
 		case !reply.Empty:
 			ask(reply.Leader)
 			found = Inspection{Problem: reply.Problem}
+		case found.Empty:
+			found.Cluster, found.Start = reply.Cluster, reply.Start
 		}
 	}
 	if stranger.Answered() {
