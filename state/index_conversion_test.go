@@ -27,7 +27,7 @@ func TestAnIndexIsRightOrRefusesWhenItsConversionChanges(t *testing.T) {
 			func(b before) after { return after{b.Name, group(b.Name)} },
 			func(a after) before { return before{a.Name} }))
 		index := state.NewIndex[string](table, "Group")
-		return build{store.Deploy(table), table, index}
+		return build{store.DeployBreaking(table), table, index}
 	}
 	check := func(b build, group string, want int, mayRefuse bool) {
 		t.Helper()

@@ -83,7 +83,7 @@ func (m *cargoModel) deploy() {
 	if len(m.builds) > 0 && m.random.IntN(3) == 0 {
 		b = oneOf(m.random, m.builds...)
 	}
-	b.Version = m.store.Deploy(b.table)
+	b.Version = m.store.DeployBreaking(b.table) // It may replace an index.
 	for i := range orderings {
 		m.complete[i] = b.indexes[i] != nil && (m.complete[i] || len(m.builds) == 0)
 	}

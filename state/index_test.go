@@ -117,7 +117,7 @@ func TestAConversionFillsAnIndexAgainUnlessTheProgramVouchesForIt(t *testing.T) 
 	ctx := store.Deploy(old).Context()
 	must.Pass(t, errors.Join(old.Put(ctx, "a", ticket{Place: 1}), old.Put(ctx, "b", ticket{Place: 2})))
 
-	ctx = store.Deploy(converted).Context()
+	ctx = store.DeployBreaking(converted).Context()
 	if _, err := listAll(ctx, queues, [2]byte{}, 1); !errors.Is(err, state.ErrIndexIncomplete) {
 		t.Errorf("before it is filled, the index gives %v", err)
 	}

@@ -234,7 +234,7 @@ func TestOnlyBuildsWithOneEditionOfTheMethodsShareAnIndex(t *testing.T) {
 	}
 	last := 0
 	for _, i := range []int{0, 1, 2, 1, 3, 2, 0} {
-		_, _, err := indexes[i].List(store.Deploy(builds[i]).Context(), "late", "", 1)
+		_, _, err := indexes[i].List(store.DeployBreaking(builds[i]).Context(), "late", "", 1)
 		if errors.Is(err, state.ErrIndexIncomplete) != (editions[i] != editions[last]) {
 			t.Errorf("build %d after build %d: %v", i, last, err)
 		}

@@ -41,7 +41,7 @@ type harbour struct {
 
 func (h *harbour) deploy(crates table.Any) context.Context {
 	h.version++
-	must.Pass(h.t, h.catalog.Admit(h.version, must.Have(table.Describe([]table.Any{crates}))(h.t), schema.Consent{}))
+	must.Pass(h.t, h.catalog.Admit(h.version, must.Have(table.Describe([]table.Any{crates}))(h.t), schema.Consent{Breaking: true}))
 	h.catalog.Cut(h.version)
 	h.catalog.Gone(h.version - 1)
 	h.session = table.NewSession(table.Config{Store: h.store, Version: h.version, Tables: []table.Any{crates}})

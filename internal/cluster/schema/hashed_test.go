@@ -122,7 +122,9 @@ func TestAnIndexBeginsAgainWhileRecordsNeedAMerge(t *testing.T) {
 	c, indexed, index := servedByV06(hashed(older, newer), newer, older), merging(newer, older), schema.IndexName("B", 0)
 	indexed[0].Indexes = []string{index}
 	epochOf := func(version uint64) schema.Epoch {
-		rollOut(t, c, version, indexed)
+		must.Pass(t, c.Admit(version, indexed, schema.Consent{Breaking: true})) // It agrees to fill the index again.
+		c.Cut(version)
+		c.Gone(version - 1)
 		return c.Policy(version).Uses["t"].Indexes[index]
 	}
 	first, second := epochOf(2), epochOf(3)
