@@ -34,8 +34,7 @@ That rule and twelve more have scripted cases and mutants.
 
 On real processes, with one zone of three killed and 1,500 writes a second, three restarts of the shard's other servers failed no write, and the longest took 0.9 s.
 
-## What is left
+## What was left
 
-- A crash gives no token, so a crash while a minority is down still waits for that minority.
-- If the witness dies while the replica is stopped, the third member cannot honour its token.
-- A `recover` that names a witness as dead does not reach it. If it is alive after all, it may honour a token for an old disk.
+A crash gave no token. If the witness died while the replica was stopped, the third member could not honour its token. A witness that `recover` had named as dead
+could honour one for an old disk. Tokens are now [renewed while a replica runs, and expire](crash-marks.md).

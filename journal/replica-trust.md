@@ -135,7 +135,7 @@ The price: if two members of three come back empty within a second, under a heal
 
 ## The exact rules
 
-These are as of ff403fc. Since then, [a clean stop](clean-stops.md) has become a third way, and [an admitted suspect may vote](replica-moves.md).
+These are as of ff403fc. Since then, tokens from [a clean stop](clean-stops.md) or [a crash](crash-marks.md) have become a third way, and [an admitted suspect may vote](replica-moves.md).
 
 A replica cannot tell that its disk is old, so after every start it is *suspect*: it gets the log, but its votes and
 acknowledgements count in no quorum. It becomes *trusted* in one of two ways.

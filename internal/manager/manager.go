@@ -78,6 +78,8 @@ type Config struct {
 	Presence *presence.Agent
 	// HealAfter, if set, replaces heal.DefaultDelay while this manager leads.
 	HealAfter time.Duration
+	// KeepMark is as in replica.Config.
+	KeepMark bool
 	// Logger defaults to slog.Default.
 	Logger  *slog.Logger
 	Metrics *metrics.Registry
@@ -121,7 +123,7 @@ func Run(ctx context.Context, config Config) error {
 	server := &rpc.Server{Credential: m.Credential}
 	opened := make(chan struct{})
 	m.group, err = replica.Open(replica.Config{
-		Dir: filepath.Join(m.Dir, LogDir), Address: m.Address, Members: m.Managers,
+		Dir: filepath.Join(m.Dir, LogDir), Address: m.Address, Members: m.Managers, KeepMark: m.KeepMark,
 		Role: pki.Manager, Dialer: m.Dialer, Server: server, Logger: m.Logger, LogBytes: logBytes, Found: m.checkFounder,
 		CatchUp: func(ctx context.Context, others []string) error {
 			<-opened

@@ -25,13 +25,13 @@ func (g *Group) Close() error { return g.close() }
 func (g *Group) shutDown() error {
 	var yielding bool
 	_ = g.with(func(c *consensus.Core) { g.closing, yielding = true, c.Resign() })
-	// It stays for its tokens and its proposals, and until its successor has won, since its vote may help.
+	// It stays for its proposals, and until its successor has won, since its vote may help.
 	ctx, cancel := context.WithTimeout(g.ctx, handOverLimit)
 	defer cancel()
 	for done := false; !done && sleep.For(ctx, time.Millisecond); {
 		_ = g.with(func(c *consensus.Core) {
 			s := c.Status()
-			done = !c.Hurry() && c.Idle() && (!yielding || s.Leader != "" && s.Leader != s.Address)
+			done = c.Idle() && (!yielding || s.Leader != "" && s.Leader != s.Address)
 		})
 	}
 	g.leave()
@@ -54,6 +54,9 @@ func (g *Group) shutDown() error {
 func (g *Group) closeFiles() (err error) {
 	if g.log != nil {
 		err = g.log.Close()
+	}
+	if g.mark != nil {
+		err = errors.Join(err, g.mark.Close())
 	}
 	if g.db != nil {
 		err = errors.Join(err, g.db.Close())

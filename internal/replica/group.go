@@ -19,6 +19,7 @@ import (
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/replica/consensus"
 	"github.com/placewell/placewell/internal/replica/diskwatch"
+	"github.com/placewell/placewell/internal/replica/hostmem"
 	"github.com/placewell/placewell/internal/replica/nospace"
 	"github.com/placewell/placewell/internal/replica/statedb"
 	"github.com/placewell/placewell/internal/replica/wal"
@@ -39,6 +40,7 @@ type Group struct {
 	fs          *nospace.FS
 	db          *statedb.DB
 	log         *wal.Log
+	mark        *hostmem.Cell[consensus.Mark] // nil if none is kept
 
 	ctx   context.Context // ends when the replica stops, with the reason
 	stop  context.CancelCauseFunc
@@ -46,8 +48,9 @@ type Group struct {
 	close func() error
 
 	// The core has at most one of each under way, so sending never blocks.
-	writes  chan *consensus.Write
-	applies chan *consensus.Apply
+	writes   chan *consensus.Write
+	applies  chan *consensus.Apply
+	partings chan *consensus.Parting
 
 	copying     chan struct{} // holds a value while a copy of the state arrives
 	hasIncoming atomic.Bool   // part of a copy may be on disk
@@ -81,7 +84,7 @@ func Open(config Config, machine Machine) (*Group, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default()).With("replica", config.Address)
 	g := &Group{
 		config: config, machine: machine, bufferState: bufferState{storing: make(chan struct{}, 1)},
-		writes: make(chan *consensus.Write, 1), applies: make(chan *consensus.Apply, 1),
+		writes: make(chan *consensus.Write, 1), applies: make(chan *consensus.Apply, 1), partings: make(chan *consensus.Parting, 1),
 		copying: make(chan struct{}, 1), exports: exports{byMember: map[string]*export{}},
 		links: map[string]*link{}, sending: map[string]bool{},
 		releases: map[string]release.Number{config.Address: release.Current},
@@ -99,7 +102,9 @@ func Open(config Config, machine Machine) (*Group, error) {
 	g.pace = pacer{pace.Bucket{Every: cmp.Or(config.roundEvery, defaultRoundEvery), Burst: roundBurst}, newAlarm(g.resume)}
 	g.deferral = newAlarm(g.sendDeferred)
 	_ = g.with(func(*consensus.Core) {
-		for _, run := range []func() error{g.runLog, g.runApplier, g.runTicker, g.runHousekeeping, g.runTrimmer, g.runPreparer, g.runProbe, g.runReclaimer} {
+		for _, run := range []func() error{
+			g.runLog, g.runApplier, g.runTicker, g.runHousekeeping, g.runTrimmer, g.runPreparer, g.runProbe, g.runReclaimer, g.runParting,
+		} {
 			g.users.Go(func() { g.stop(run()) })
 		}
 	})
@@ -128,7 +133,7 @@ func (g *Group) load() (stored consensus.Stored, err error) {
 		return stored, err
 	}
 	g.hasIncoming.Store(g.db.Incoming().ID != "")
-	stored.Parting = g.loadParting()
+	stored.Parting, stored.Mark = g.loadParting(), g.openMark()
 	var all wal.Record
 	if g.log, all, err = wal.Open(g.fs, path("log"), int64(c.LogBytes), stored.Checkpoint.Index); err != nil {
 		return stored, err
@@ -152,7 +157,7 @@ func (g *Group) newCore(stored consensus.Stored) *consensus.Core {
 		Address: g.config.Address, Incarnation: newID(),
 		KeepLog: g.config.LogBytes, MaxLog: catchUpLogFactor * g.config.LogBytes,
 		Pipeline: cmp.Or(g.config.pipeline, defaultPipeline), PacedProposals: g.config.PacedProposals,
-		DeferAppends: g.config.DeferAppends, QuickFailover: g.config.QuickFailover,
+		DeferAppends: g.config.DeferAppends, QuickFailover: g.config.QuickFailover, Clocks: readClocks,
 	}, stored)
 }
 
@@ -173,6 +178,10 @@ func (g *Group) with(input func(*consensus.Core)) error {
 	now := time.Now()
 	g.core.Hold(g.pace.Wait(now) > 0)
 	input(g.core)
+	if g.mark != nil {
+		mark := g.core.Mark()
+		g.mark.Store(&mark)
+	}
 	work := g.core.Take()
 	if work.Round {
 		g.pace.Spend(now)
@@ -188,6 +197,9 @@ func (g *Group) with(input func(*consensus.Core)) error {
 	}
 	if work.Apply != nil {
 		g.applies <- work.Apply
+	}
+	if work.Parting != nil {
+		g.partings <- work.Parting
 	}
 	for _, message := range work.Relay {
 		if g.config.Relay != nil {

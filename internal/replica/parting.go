@@ -8,50 +8,72 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/replica/consensus"
+	"github.com/placewell/placewell/internal/replica/hostmem"
 	"github.com/placewell/placewell/internal/replica/wal"
 )
 
 const (
-	// partingFile holds the consensus.Parting of the last clean stop. One that is stale or damaged is only useless.
+	// partingFile holds the consensus.Parting.
 	partingFile = "parting"
-	// partingLimit is how long a replica that stops waits for its witnesses.
+	// partingLimit is how long a replica that stops waits for its witnesses and its disk.
 	partingLimit = time.Second
+	// markFormat must change with the meaning of a consensus.Mark.
+	markFormat = "mark/1 "
+	// touchEvery is how often the mark is noted as in use.
+	touchEvery = 10 * time.Second
 )
+
+func readClocks() consensus.Reading {
+	return consensus.Reading{SinceBoot: time.Duration(clock.Now()), Date: time.Duration(time.Now().UnixNano())}
+}
 
 // leave takes the replica out of its group, and stores what lets its next start count without a majority of others.
 func (g *Group) leave() {
 	ctx, cancel := context.WithTimeout(g.ctx, partingLimit)
 	defer cancel()
-	var parting *consensus.Parting
-	waiting := g.with((*consensus.Core).Leave) == nil
-	for waiting && sleep.For(ctx, time.Millisecond) {
-		_ = g.with(func(c *consensus.Core) { parting, waiting = c.Parting() })
+	left := g.with((*consensus.Core).Leave) != nil
+	for !left && sleep.For(ctx, time.Millisecond) {
+		_ = g.with(func(c *consensus.Core) { left = c.Left() })
 	}
-	if parting == nil {
-		return
-	}
-	// A disk that stalls must not keep the replica from stopping.
-	stored := make(chan struct{})
-	go func() {
-		defer close(stored)
-		if err := g.use(func() error { return g.storeParting(parting) }); err != nil {
-			g.config.Logger.Warn("the next start will need a majority of the other members", "error", err)
+}
+
+// runParting keeps the parting on the disk, and the mark from being removed as unused.
+func (g *Group) runParting() error {
+	touch := time.NewTicker(touchEvery)
+	defer touch.Stop()
+	for {
+		select {
+		case <-g.ctx.Done():
+			return nil
+		case <-touch.C:
+			if g.mark != nil {
+				g.mark.Touch()
+			}
+		case parting := <-g.partings:
+			for err := g.storeParting(parting); err != nil; err = g.storeParting(parting) {
+				g.config.Logger.Warn("the next start may need a majority of the other members", "error", err)
+				if !sleep.For(g.ctx, touchEvery) {
+					return nil
+				}
+			}
+			_ = g.with((*consensus.Core).PartingStored)
 		}
-	}()
-	select {
-	case <-stored:
-	case <-ctx.Done():
 	}
 }
 
 func (g *Group) storeParting(parting *consensus.Parting) error {
-	file, err := g.fs.Create(g.fs.PathJoin(g.config.Dir, partingFile), vfs.WriteCategoryUnspecified)
+	path := g.fs.PathJoin(g.config.Dir, partingFile)
+	file, err := g.fs.Create(path+".next", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	return errors.Join(cbor.NewEncoder(file).Encode(parting), file.Sync(), file.Close(), wal.SyncDir(g.fs, g.config.Dir))
+	if err := errors.Join(cbor.NewEncoder(file).Encode(parting), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return errors.Join(g.fs.Rename(path+".next", path), wal.SyncDir(g.fs, g.config.Dir))
 }
 
 // loadParting returns the zero value unless there is a whole one.
@@ -65,4 +87,17 @@ func (g *Group) loadParting() (parting consensus.Parting) {
 		return consensus.Parting{}
 	}
 	return parting
+}
+
+// openMark returns what the last incarnation on this host left in its memory, or the zero value.
+func (g *Group) openMark() (mark consensus.Mark) {
+	if !g.config.KeepMark {
+		return mark
+	}
+	var err error
+	if g.mark, err = hostmem.Open[consensus.Mark](g.config.Dir, markFormat+g.config.Address); err != nil {
+		g.config.Logger.Warn("after a crash, this replica will need a majority of the other members, since it can keep no mark in the host's memory", "error", err)
+		return mark
+	}
+	return g.mark.Load()
 }

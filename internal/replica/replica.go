@@ -13,7 +13,7 @@
 // snapshot. It writes a small message itself, if the socket has room.
 // A ticker keeps time, housekeeping watches free space, a trimmer drops old log,
 // a preparer writes log files ahead of need, a probe tries the disk,
-// and a reclaimer frees space when little is left.
+// a reclaimer frees space when little is left, and one more stores the tokens' file.
 package replica
 
 import (
@@ -87,6 +87,10 @@ type Config struct {
 	// shorter stall then causes an election. Turn it on for a group that requests wait for,
 	// and whose new leader can serve at once, as shards do (journal/store-reachability.md).
 	QuickFailover bool
+	// KeepMark keeps a mark in the host's memory, by which the replica can count after its process has crashed,
+	// though too few others are up to admit it. The commands turn it on. It is off for replicas that
+	// a test runs in its own process, for which every stop stands for a reboot (journal/crash-marks.md).
+	KeepMark bool
 	// KeepLog, if set, reads from the state the entry after which a backup still needs the log, or 0.
 	// That is kept within the same limits as for a member that is behind.
 	KeepLog func(state Getter) uint64

@@ -1,4 +1,4 @@
-# A witness that `recover` left out can still honour a token
+# A witness that `recover` left out could still honour a token
 
 - **Found by:** a model reading the journal.
 - **How it would show:** A replica stops cleanly, with a token from a witness. The witness is cut off, and the operator names it as dead in `recover`. The replica's disk is then
@@ -9,13 +9,15 @@
 - **Fixed for managers, wherever a member knows better:** The leader logs each recovery with its term, and names it as part of the cluster's identity. Nodes, store servers and
   the command keep that on disk, and refuse a leader that lacks it. The count of recoveries alone was not enough, since the pair takes the recovered term from the third
   manager once it can reach that. The cost is that managers whose disks all go back to before a recovery must be restored.
-- **What is left:** Members that were cut off with the witness, from before the recovery, obey the pair. For them too the two histories are alike.
+- **What was left:** Members that were cut off with the witness, from before the recovery, obeyed the pair. For them too the two histories are alike.
   A shard that the recovered managers have reached refuses their writes.
-- **Rejected on paper:** A token could last for a set time, and `recover` could wait that out. A restart that took longer would then need a `recover` although
-  nothing was lost, and every recovery would last longer than the longest restart.
+- **Fixed at the root:** Tokens expire by the witness's clocks, and a recovery that leaves out a member's witnesses waits until they have. This had been rejected on paper, since every
+  recovery would last longer than the longest restart. That is avoided by giving a long life only to the tokens of a replica whose group is already short of a member, and by naming their
+  witnesses on its disk. [The design](../crash-marks.md#a-recovery-outlasts-the-tokens) has the rules and their cost.
 - **Test:** `TestMembersRefuseManagersFromBeforeARecovery` and `TestAMemberRefusesALeaderThatLacksARecovery` cover the managers. `TestAShardWithOldDisksNeverServes` covers the reminder, and not this way of coming by old rows.
 
-`TestAWitnessThatARecoveryLeftOutHonoursNoToken` shows what stays open, as an expected failure.
+`TestAWitnessThatARecoveryLeftOutHonoursNoToken` runs the history in 16 ways: after a clean stop or a crash, with the third member up or down, with or without the first host's memory,
+and with a witness that runs or is paused. `TestMutantsOfExpiryLoseCommits` shows that it loses a commit without any one of the four rules.
 
 **A fix that was not tried.** A model that reviewed this argument noted that it holds only for the managers alone. `recover` could record itself on a majority of one shard before its cut, and a group
 that relies on a token could ask that majority before it grants leases. It was weighed, and not built. The pair may ask before the recovered managers have reached that shard, so it would have to

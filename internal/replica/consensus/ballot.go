@@ -26,6 +26,7 @@ func RecoveryEpoch(term uint64) uint64 { return term / termsPerRecovery }
 // winner. With one phase a member could vote, forget it, and go on committing.
 type ballot struct {
 	term      uint64
+	leftOut   Seats
 	needed    [MaxSeats + 1]bool
 	voted     [MaxSeats + 1]uint64 // by which incarnation
 	confirmed [MaxSeats + 1]bool
@@ -46,6 +47,7 @@ const (
 	missingMember
 	betterCandidate
 	emptyMajority
+	liveToken
 )
 
 // greeted reports whether the holder of seat lately said that it has no leader.
@@ -91,6 +93,8 @@ func (c *Core) ballotObstacle() (ballotBlocker, uint64) {
 	case found == none && empty >= c.majority() && c.hard.Commit > c.roster.Founded && c.now >= c.election.excusedUntil:
 		// Commits may have been on the lost disks alone. Only an operator may accept that.
 		return emptyMajority, term
+	case found != missingMember && c.awaitsExpiry():
+		return liveToken, term
 	}
 	return found, term
 }
@@ -102,7 +106,7 @@ func (c *Core) startBallot(term uint64) {
 	}
 	c.forgetTokens()
 	b := &c.election.ballot
-	*b = ballot{term: term + 2}
+	*b = ballot{term: term + 2, leftOut: c.leftOut()}
 	b.needed[c.seat] = true
 	for seat := range c.others() {
 		b.needed[seat] = c.needs(seat)
@@ -117,6 +121,9 @@ func (c *Core) startBallot(term uint64) {
 
 func (c *Core) canvassed(from *peer, m *pb.Message) {
 	if m.GetTerm() <= c.hard.Term || !c.leaderless() {
+		return
+	}
+	if c.outlivedBy(Seats(m.GetCommit()), c.liveWitnesses()) {
 		return
 	}
 	c.forgetTokens()

@@ -45,6 +45,8 @@ type Config struct {
 	DeferAppends bool
 	// QuickFailover halves the time for which followers stand by a silent leader.
 	QuickFailover bool
+	// Clocks reads the host's clocks, by which tokens expire. Unlike ticks, they run through a pause.
+	Clocks func() Reading
 
 	disabledRules disabledRules
 }
@@ -85,7 +87,8 @@ type Core struct {
 	relays     relays
 	health     health
 	parting    parting
-	tokens     [MaxSeats + 1]token // by the seat that stopped
+	unspent    unspentTokens
+	tokens     [MaxSeats + 1]token // by the seat that holds each
 	held       bool
 	forked     bool   // its log has commits that a recovery gave up
 	acks       uint64 // how many have advanced a follower's progress
@@ -95,6 +98,7 @@ type Core struct {
 func New(config Config, stored Stored) *Core {
 	c := &Core{config: config, random: rand.New(rand.NewPCG(config.Incarnation, 0))}
 	c.election.heardLeader, c.disk.stalledAt = never, never
+	c.parting = parting{stored: stored.Parting, storing: stored.Parting, askedAt: never}
 	c.trustState.trusted = config.disabledRules.trustAtStart
 
 	at := stored.Checkpoint.Position
@@ -117,10 +121,11 @@ func New(config Config, stored Stored) *Core {
 	}
 	c.hard.Commit = min(max(c.hard.Commit, at.Index), c.last.Index)
 	c.log.hard, c.disk.hard = c.hard, c.hard
-	c.findParting(stored.Parting)
+	c.disk.stamp = Stamp{c.hard.Term, c.hard.Vote, c.last}
 
 	if i := slices.Index(c.addresses, config.Address); i >= 0 {
 		c.sit(c.group, uint64(i+1), len(c.addresses))
+		c.inherit(stored)
 		c.collect()
 	}
 	return c
@@ -167,12 +172,10 @@ func (c *Core) Tick() {
 	if c.node == nil || c.forked {
 		return
 	}
+	c.tendTokens()
+	c.keepParting()
 	if c.parting.leaving {
-		c.askForTokens()
 		return
-	}
-	if !c.trustState.trusted {
-		c.showTokens()
 	}
 	if c.disk.waited(c.now) >= stallTicks/2 || c.disk.trouble != "" {
 		c.disk.stalledAt = c.now
@@ -239,6 +242,7 @@ func (c *Core) collect() {
 			c.last, c.moves = c.disk.offered.Position, nil
 			c.setRoster(c.disk.offered.Roster, c.last.Index)
 			c.forgetTokens()
+			c.dropClaim()
 		}
 		c.appended(ready.Entries)
 		c.trustIfElected()

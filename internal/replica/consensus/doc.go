@@ -18,8 +18,8 @@
 //     have committed without it (trust.go);
 //   - by taking part in both phases of an election that needs every member,
 //     and then holding the winner's log (ballot.go); or
-//   - by showing the tokens that its peers gave it as it stopped cleanly, which
-//     they honour once (parting.go).
+//   - by showing the tokens that the incarnation before it left for this disk,
+//     which its peers honour once (parting.go).
 //
 // Raft's timers are never used, since they draw on unseeded randomness.
 package consensus

@@ -12,16 +12,16 @@ type kind uint8
 
 const (
 	kindRaft      kind = iota
-	kindHello          // the sender's term and log
-	kindCanvass        // the first phase of a ballot: Raft is a vote request
+	kindHello          // the sender's term and log, and its liveWitnesses as Commit
+	kindCanvass        // the first phase of a ballot: Raft is a vote request, with the seats left out as Commit
 	kindConfirm        // the second phase
 	kindConfirmed      // its answer
 	kindRelay          // Raft has an entry's term and index, and its proposal's Relay as Context
-	// These are for a clean stop; see parting.go.
-	kindLeave    // the sender stops, and wants a token: Raft has its members as Context
-	kindToken    // the answer: Raft has the token as Index
-	kindReturn   // the sender has started, and shows the token, likewise
-	kindHonoured // the answer, if the token is good
+	// These are about tokens, which Raft has as Index; see parting.go.
+	kindRenew    // the sender wants a token: Raft has its members as Context
+	kindToken    // the answer: Raft has the witness's Reading as LogTerm and Commit
+	kindReturn   // the sender has started, and shows a token: Raft has its line as Context, and Reject for a full set
+	kindHonoured // the answer, if the token is good, with a Reading too
 	kinds
 )
 
@@ -33,7 +33,6 @@ const (
 	isFit               // it would make a good leader
 	isFull              // its disk is nearly full
 	isLeaderless
-	_ // v0.7.0 sets it, and nobody reads it
 )
 
 // The flags that carry verdicts on health.
@@ -115,9 +114,9 @@ func (e Envelope) wellFormed() bool {
 		return m.GetTerm() > 0 && (isFromLeader(t) || isVoteRequest(t) || isResponse(t))
 	case kindCanvass:
 		return t == pb.MsgVote
-	case kindReturn:
+	case kindToken, kindReturn:
 		return m.GetIndex() != 0
-	case kindLeave:
+	case kindRenew:
 		return len(m.Context) > 0
 	}
 	return true

@@ -1,52 +1,80 @@
 package consensus
 
 import (
-	"errors"
-	"slices"
+	"regexp"
 	"testing"
 
-	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/testing/knownbug"
+	"github.com/placewell/placewell/internal/testing/mutant"
 )
 
-// leftOutWitness is a run in which a group is recovered without the witness of a clean stop.
-// The disk from that stop then returns, and reaches only the witness.
-func leftOutWitness(lives bool) scenario {
-	return func(seed uint64, _ disabledRules, _ func(string, ...any)) *world {
-		w, _ := settled(seed, 3)
-		leaver := w.nodes[0]
-		atStop := w.stopCleanly(leaver)[1]
-		i := slices.IndexFunc(w.nodes, func(n *node) bool { return atStop.parting.Tokens[n.seat] != 0 })
-		witness, third := w.nodes[i], w.nodes[3-i]
-
-		w.isolate(witness, true)
-		witness.dead = true // as the operator believes
-		if !lives {
-			witness.crash()
-		}
+// leftOutWitness is a run in which a group is recovered without the witness of a replica that has stopped, though the
+// witness lives. The replica takes part from another host, or after a reboot. Its disk from the stop then returns, perhaps with the
+// memory of its first host, and reaches only the witness.
+func leftOutWitness(seed uint64, _ disabledRules, trace func(string, ...any)) *world {
+	w, _ := settled(seed, 3)
+	w.trace = trace
+	holder, witness, third := w.nodes[seed%3], w.nodes[(seed+1)%3], w.nodes[(seed+2)%3]
+	if thirdIsDown := seed&1 != 0; thirdIsDown {
 		third.crash()
-		third.start()
-		leaver.start()
-		(&nemesis{world: w}).recover()
-		w.await("a commit after the recovery", func() bool { return RecoveryEpoch(w.latest.Term) > 0 })
-		w.run(second)
-
-		clear(w.cut[:])
-		w.isolate(third, true)
-		leaver.crash()
-		leaver.disk = atStop
-		leaver.start()
-		w.run(10 * second)
-		return w
 	}
+	w.run(2 * second)
+	if stopsCleanly := seed&2 != 0; stopsCleanly {
+		w.leave(holder)
+	}
+	holder.crashProcess()
+	atStop := holder.snapshot()
+	if rebooted := seed&4 != 0; rebooted {
+		atStop.memory = &Mark{}
+	}
+
+	w.isolate(witness, true)
+	witness.dead = true // as the operator believes
+	core, paused := witness.core, seed&8 != 0
+	if paused { // It misses its ticks, but its clocks run on.
+		w.run(tick / 2)
+		witness.core = nil
+	}
+	third.crash()
+	third.start()
+	holder.crash()
+	holder.start()
+	w.await("a commit after the recovery", func() bool {
+		if w.now/tick%20 == 0 {
+			(&nemesis{world: w}).recover()
+		}
+		return RecoveryEpoch(w.latest.Term) > 0
+	})
+	w.run(second)
+
+	if witness.core = core; paused {
+		witness.startTicker()
+	}
+	w.cutOnly(third)
+	holder.crash()
+	holder.disk, holder.memory = atStop, *atStop.memory
+	holder.start()
+	w.run(heirWait + 5*second)
+	return w
 }
 
 func TestAWitnessThatARecoveryLeftOutHonoursNoToken(t *testing.T) {
 	t.Parallel()
-	must.Have(try(leftOutWitness(false), 0, disabledRules{}, nil))(t)
-	_, wrong := try(leftOutWitness(true), 0, disabledRules{}, nil)
-	if !errors.Is(wrong, errLostCommit) && !errors.Is(wrong, errStaleRead) {
-		must.Pass(t, wrong)
+	simulate(t, leftOutWitness, 16)
+}
+
+func TestMutantsOfExpiryLoseCommits(t *testing.T) {
+	for _, r := range []struct{ rule, file, right, wrong string }{
+		{"a token expires", "heir.go", " || expired {", " || expired && false {"},
+		{"a recovery outlasts a full set", "expiry.go", "case c.now < outlast(fullSetLife):", "case false:"},
+		{"a recovery outlasts the tokens of a clean stop", "expiry.go", " | c.partial(&p.stored.Claim)", ""},
+		{"a recovery outlasts the tokens in another host's memory", "expiry.go", "p.stored.Renewing | ", ""},
+	} {
+		t.Run(r.rule, func(t *testing.T) {
+			t.Parallel()
+			output := mutant.Test(t, r.file, r.right, r.wrong, "-run", "^TestAWitnessThatARecoveryLeftOut")
+			if !regexp.MustCompile(errLostCommit.Error() + "|" + errStaleRead.Error()).Match(output) {
+				t.Fatalf("no commit was lost:\n%.2000s", output)
+			}
+		})
 	}
-	knownbug.Expect(t, "recover-misses-living-witness", wrong)
 }

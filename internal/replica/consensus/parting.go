@@ -1,122 +1,154 @@
 package consensus
 
 import (
-	"strings"
+	"math/bits"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 // A suspect needs a majority without itself to admit it. So while one member of three is down, a restart of
-// another would stop the group until the first returns. A replica that stops cleanly avoids that, since
-// its peers can bear witness that its disk is not old:
+// another would stop the group until the first returns. It avoids that if it can prove two things.
 //
-//  1. It stops taking part, and waits for its disk. Then it asks its peers for tokens, and stores those of
-//     enough witnesses to make a majority with itself. Its disk now has all that it ever promised.
-//  2. Its next incarnation finds the tokens, with the log that they were stored for, and shows each to its witness.
-//  3. A witness honours a token for one incarnation only, and only if no other can have counted since. Every
-//     way to count needs some witness: it logs the admission or the move, or votes in the ballot.
+// The first is that its disk has all that some trusted incarnation promised. The proof is a Stamp of that disk,
+// which the incarnation stores as it stops cleanly, and keeps in its host's memory in case it crashes (mark.go).
 //
-// A disk from before the stop lacks the tokens. A copy from the stop or later is as good as the disk itself
-// until either is used, and then the other is suspect. Witnesses keep tokens only in memory, so their own old disks
-// cannot bring one back. They also make the tokens, so a request that arrives twice cannot.
+// The second is that no later incarnation has counted, from a copy of that disk or on another host. The proof is
+// the tokens that are kept with the stamp. A trusted replica renews one with each peer twice a second, and its heir
+// counts once enough of those witnesses to make a majority with it have honoured theirs (witness.go).
+//
+// Two copies must not each find witnesses of their own. While some peer is silent, the tokens are so few that any two
+// heirs need a witness in common, and an heir counts at once. But a replica that hears every peer cannot know which
+// will be left. So a full set of tokens expires within seconds, and an heir counts only when every other copy has expired.
 
-// A Parting is what a replica stores as it stops cleanly.
+const (
+	// renewTicks is how often tokens are renewed, and so how long a peer has to answer.
+	renewTicks = 10
+	// leaveTicks is how long a replica that stops waits for a peer that it can do without.
+	leaveTicks = 5
+	// fullSetLife is how long the tokens last if every peer gave one. It covers the restart of a process.
+	fullSetLife = 8 * time.Second
+	// partialSetLife is how long they last otherwise. It covers a reboot.
+	partialSetLife = 10 * time.Minute
+)
+
+// outlast returns how many ticks here take longer than d at a witness, if neither clock is off by over 10%.
+func outlast(d time.Duration) int64 { return int64(d * 5 / 4 / TickEvery) }
+
+// A Reading is what a host's clocks show. Date is the time since 1970.
+type Reading struct{ SinceBoot, Date time.Duration }
+
+// since takes the clock that has gone further, since a virtual machine's pause may show in the date alone.
+func (r Reading) since(then Reading) time.Duration {
+	return max(r.SinceBoot-then.SinceBoot, r.Date-then.Date)
+}
+
+// Seats is a set of seats, with a bit for each.
+type Seats uint8
+
+func (s Seats) has(seat uint64) bool   { return s&(1<<seat) != 0 }
+func (s Seats) with(seat uint64) Seats { return s | 1<<seat }
+func (s Seats) within(all Seats) bool  { return s&^all == 0 }
+func (s Seats) count() int             { return bits.OnesCount8(uint8(s)) }
+
+func (c *Core) otherSeats() (seats Seats) {
+	for seat := range c.others() {
+		seats = seats.with(seat)
+	}
+	return seats
+}
+
+// enough reports whether the seats make a majority with one more.
+func (c *Core) enough(seats Seats) bool { return seats != 0 && seats.count()+1 >= c.majority() }
+
+// A Claim is what an incarnation leaves to its heir.
+type Claim struct {
+	Tokens [MaxSeats + 1]uint64  // by the witness's seat; zero for the others
+	Given  [MaxSeats + 1]Reading // by the witness's clocks; zero for a witness of v0.8.0
+	Date   time.Duration         // by the holder's clock, no earlier than any was given
+	// Line is the incarnations that have held these tokens in turn. They count as one.
+	Line [maxLine]uint64
+}
+
+const maxLine = 16
+
+// extend adds an incarnation to the line. A line that is full keeps its first and its latest members.
+// The loss of another can only make a witness refuse.
+func (c *Claim) extend(incarnation uint64) {
+	copy(c.Line[2:], c.Line[1:])
+	c.Line[1] = incarnation
+}
+
+func (c *Claim) witnesses() (seats Seats) {
+	for seat, value := range c.Tokens {
+		if value != 0 {
+			seats = seats.with(uint64(seat))
+		}
+	}
+	return seats
+}
+
+// partial returns the witnesses of a claim, unless it is a full set.
+func (c *Core) partial(claim *Claim) Seats {
+	if seats := claim.witnesses(); seats != c.otherSeats() {
+		return seats
+	}
+	return 0
+}
+
+// A Parting is what a replica keeps on its disk beside the log.
 type Parting struct {
-	Term, Vote uint64
-	Last       Position
-	Tokens     [MaxSeats + 1]uint64 // by the witness's seat; zero for the others
+	// These are set by a clean stop.
+	Stamp
+	Claim
+	// Renewing is set otherwise. It has the witnesses of a partial set that may be in the memory of the replica's host.
+	Renewing Seats
 }
 
-// parting is an incarnation's side of its own stop, and of the stop before it.
+// parting is an incarnation's side of its own tokens.
 type parting struct {
-	hurried, leaving bool
-	unreachable      [MaxSeats + 1]bool   // since it began to leave
-	given            [MaxSeats + 1]uint64 // the tokens for this stop
-	found            Parting              // on its disk; a token is cleared once it is honoured
+	held     Claim // the latest that it has
+	marked   Claim // that, or an earlier one until the disk names the witnesses
+	honoured Seats // of those that it inherited
+
+	answers Claim // of the round that is under way
+	askedAt int64
+
+	leaving, parted bool  // parted means that held is final
+	unreachable     Seats // since it began to leave
+
+	stored, storing Parting // they differ while Work.Parting is under way
 }
 
-// A token is what a witness remembers of a peer's clean stop.
-type token struct {
-	value  uint64
-	leaver uint64 // the incarnation that stopped
-	heir   uint64 // the first later one that the witness has learnt of, if any
-}
-
-// claim reports whether the token is still good for an incarnation. It is then good for no other.
-func (t *token) claim(incarnation uint64) bool {
-	if t.heir == 0 {
-		t.heir = incarnation
-	}
-	return t.heir == incarnation
-}
-
-// Hurry is for a replica that is about to stop. Only a trusted one is given tokens, and this incarnation's admission
-// may already have used up those of the last stop. So it shows them now. Hurry reports whether any has yet to be honoured.
-func (c *Core) Hurry() (waiting bool) {
-	c.parting.hurried = true
-	return !c.trustState.trusted && c.parting.found.Tokens != Parting{}.Tokens
-}
-
-// Leave ends this incarnation's part in the group, for good. Call Parting until it is ready, or the wait is too long.
-func (c *Core) Leave() {
-	if c.node == nil {
-		return
-	}
-	if c.role == raft.StateLeader {
-		c.SendDeferred()
-		c.stepDown()
-	}
-	c.parting.leaving = true
-	c.askForTokens()
-	c.settle()
-}
-
-// Unreachable says that a connection to address has failed, so that a replica which is leaving need not wait for it.
-func (c *Core) Unreachable(address string) {
-	for seat := range c.others() {
-		if c.parting.leaving && c.holds(seat, address) {
-			c.parting.unreachable[seat] = true
+// tendTokens runs at each tick.
+func (c *Core) tendTokens() {
+	p := &c.parting
+	switch {
+	case p.leaving:
+		c.askForTokens()
+	case !c.trustState.trusted:
+		c.showTokens()
+	case c.now-p.askedAt >= renewTicks && c.mayRenew():
+		if c.takeAnswers(); p.held.Date != 0 && c.ticksSince(p.held.Date) > outlast(partialSetLife) {
+			c.dropClaim() // It would only hold up a recovery.
 		}
+		p.answers, p.askedAt = Claim{}, c.now
+		c.askForTokens()
 	}
 }
 
-// Parting returns what to store, or nil if there is nothing yet. It also reports whether there is anything to wait for.
-func (c *Core) Parting() (_ *Parting, waiting bool) {
-	if !c.parting.leaving || !c.mayCampaign() || len(c.moves) > 0 || c.majority() == 1 {
-		return nil, false
-	}
-	p, witnesses, possible := &Parting{Term: c.hard.Term, Vote: c.hard.Vote, Last: c.last}, 1, 1
-	for seat := range c.others() {
-		given := c.parting.given[seat]
-		if given != 0 && witnesses < c.majority() {
-			p.Tokens[seat] = given
-			witnesses++
-		}
-		if given != 0 || !c.parting.unreachable[seat] {
-			possible++
-		}
-	}
-	if witnesses < c.majority() || len(c.disk.writes) > 0 {
-		return nil, possible >= c.majority()
-	}
-	return p, false
-}
-
-// membership is the same at two replicas only if both have the same members, and no move under way. A
-// witness must be sure of that, or a group that it is no part of could admit the leaver's successors.
-// A suspect cannot be sure, since its disk may be from before a move.
-func (c *Core) membership() string {
-	if len(c.moves) > 0 || !c.trustState.trusted {
-		return ""
-	}
-	return strings.Join(c.addresses, ",")
+// mayRenew waits until the disk has what earned this incarnation its trust, since an heir has only the disk.
+func (c *Core) mayRenew() bool {
+	earned := c.disk.stamp.Term >= c.trustState.votesAfter && c.disk.stamp.Last.Term >= c.trustState.logTerm
+	return earned && c.mayCampaign() && c.membership() != ""
 }
 
 func (c *Core) askForTokens() {
+	p := &c.parting
 	for seat := range c.others() {
-		if c.parting.given[seat] == 0 && c.mayCampaign() && c.membership() != "" {
-			c.sendToken(kindLeave, seat, &pb.Message{Context: []byte(c.membership())})
+		if p.answers.Tokens[seat] == 0 && !p.parted && c.mayRenew() {
+			c.sendToken(kindRenew, seat, &pb.Message{Index: new(p.held.Tokens[seat]), Context: []byte(c.membership())})
 		}
 	}
 }
@@ -125,58 +157,124 @@ func (c *Core) sendToken(k kind, seat uint64, m *pb.Message) {
 	c.work.Send = append(c.work.Send, c.envelope(k, seat, c.addresses[seat-1], m))
 }
 
-// findParting takes what the disk holds. A copy that was made file by file may have the tokens and an earlier log.
-func (c *Core) findParting(p Parting) {
-	if p.Term == c.hard.Term && p.Vote == c.hard.Vote && p.Last == c.last {
-		c.parting.found = p
+func (c *Core) receiveToken(seat uint64, m *pb.Message) {
+	p := &c.parting
+	if p.parted || !c.mayRenew() {
+		return
+	}
+	p.answers.Tokens[seat], p.answers.Given[seat] = m.GetIndex(), readingIn(m)
+	if p.answers.witnesses() == c.otherSeats() && !p.leaving {
+		c.takeAnswers()
 	}
 }
 
-// showTokens runs at a suspect's ticks. An admission is better where it can be had, since trust then waits for Work.CatchUp.
-func (c *Core) showTokens() {
-	mayBeAdmitted := c.now < recentTicks && c.leaderless() || !c.leaderless() && !c.peers[c.lead].is(isStalled)
-	if c.now%heartbeatTicks != 0 || mayBeAdmitted && !c.parting.hurried {
+// takeAnswers replaces the tokens by those of this round, if they are enough.
+func (c *Core) takeAnswers() {
+	claim := c.parting.answers
+	if !c.enough(claim.witnesses()) {
 		return
 	}
 	for seat := range c.others() {
-		if value := c.parting.found.Tokens[seat]; value != 0 {
-			c.sendToken(kindReturn, seat, &pb.Message{Index: new(value)})
+		// A witness of v0.8.0 does not tell the time, which a full set needs.
+		if claim.Given[seat] == (Reading{}) && c.partial(&claim) == 0 {
+			claim.Tokens[seat] = 0
+		}
+	}
+	claim.Date, claim.Line[0] = c.config.Clocks().Date, c.config.Incarnation
+	c.parting.held = claim
+}
+
+// dropClaim is for when a witness may lose its seat, and with it the sight of later incarnations.
+func (c *Core) dropClaim() {
+	p := &c.parting
+	p.held, p.marked, p.answers, p.askedAt = Claim{}, Claim{}, Claim{}, never
+}
+
+// Leave ends this incarnation's part in the group, for good. Stop it once it has Left, or the wait is too long.
+func (c *Core) Leave() {
+	if c.node == nil {
+		return
+	}
+	if c.role == raft.StateLeader {
+		c.SendDeferred()
+		c.stepDown()
+	}
+	p := &c.parting
+	p.leaving, p.answers, p.askedAt = true, Claim{}, c.now
+	c.askForTokens()
+	c.settle()
+	c.keepParting()
+}
+
+// Unreachable says that a connection to address has failed, so that a replica which is leaving need not wait for it.
+func (c *Core) Unreachable(address string) {
+	for seat := range c.others() {
+		if p := &c.parting; p.leaving && c.holds(seat, address) {
+			p.unreachable = p.unreachable.with(seat)
+			c.keepParting()
 		}
 	}
 }
 
-// receiveToken takes an envelope about a token, from a seat's holder.
-func (c *Core) receiveToken(e Envelope) {
-	seat, value := uint64(e.From), e.Raft.GetIndex()
-	t := &c.tokens[seat]
+// Left reports whether a replica that is leaving has stored its tokens, or can get none.
+func (c *Core) Left() bool {
+	switch p := &c.parting; {
+	case !p.leaving:
+		return true
+	case p.parted:
+		return p.stored == c.finalParting()
+	case !c.trustState.trusted:
+		return p.held.witnesses() == 0
+	default:
+		return !c.mayCampaign() || c.membership() == "" || !c.enough(p.answers.witnesses()|c.otherSeats()&^p.unreachable)
+	}
+}
+
+func (c *Core) finalParting() Parting { return Parting{Stamp: c.disk.stamp, Claim: c.parting.held} }
+
+// part fixes the tokens of a clean stop, once the disk is done. A suspect passes on those that it inherited.
+func (c *Core) part() {
+	p := &c.parting
+	if !p.leaving || p.parted || len(c.disk.writes) > 0 {
+		return
+	}
+	answered := p.answers.witnesses()
+	awaitsMore := answered|p.unreachable != c.otherSeats() && c.now-p.askedAt < leaveTicks
+	if !c.trustState.trusted {
+		p.parted = p.held.witnesses() != 0
+	} else if c.enough(answered) && !awaitsMore {
+		c.takeAnswers()
+		p.parted = true
+	}
+}
+
+// keepParting brings the mark and the disk up to date with the tokens. The disk names the witnesses of a
+// partial set before the mark has it, so that a recovery on any other host knows to wait for it (expiry.go).
+func (c *Core) keepParting() {
+	c.part()
+	p := &c.parting
+	named := c.partial(&p.held).within(p.stored.Renewing & p.storing.Renewing)
 	switch {
-	case e.kind == kindLeave && string(e.Raft.Context) == c.membership():
-		if t.leaver != e.FromIncarnation {
-			*t = token{value: c.random.Uint64() | 1, leaver: e.FromIncarnation}
-		}
-		c.sendToken(kindToken, seat, &pb.Message{Index: new(t.value)})
-	case e.kind == kindReturn && value == t.value && t.claim(e.FromIncarnation):
-		c.sendToken(kindHonoured, seat, &pb.Message{})
-	case e.ToIncarnation != c.config.Incarnation:
-	case e.kind == kindToken:
-		c.parting.given[seat] = value
-	case e.kind == kindHonoured && c.parting.found.Tokens[seat] != 0:
-		c.parting.found.Tokens[seat] = 0
-		if c.parting.found.Tokens == [MaxSeats + 1]uint64{} {
-			c.trustWithoutAdmission()
-		}
+	case named || !c.trustState.trusted || p.parted && p.stored == c.finalParting():
+		p.marked = p.held
+	case p.parted:
+		p.marked = Claim{} // The disk and the mark must not offer different witnesses.
+	}
+	if p.stored != p.storing {
+		return
+	}
+	if p.parted {
+		p.storing = c.finalParting()
+	} else if c.trustState.trusted {
+		p.storing = Parting{Renewing: c.partial(&p.held) | c.partial(&p.marked)}
+	}
+	if p.stored != p.storing {
+		c.work.Parting = new(p.storing)
 	}
 }
 
-// witness notes an entry that has joined the log, by which an incarnation may come to count.
-func (c *Core) witness(e *pb.Entry) {
-	if hasKind(e, entryMove) {
-		c.forgetTokens()
-	}
-	if seat, incarnation := admission(e.Data); seat != 0 && incarnation != c.tokens[seat].leaver && !c.tokens[seat].claim(incarnation) {
-		c.tokens[seat] = token{}
-	}
+// PartingStored reports that the last Work.Parting is durable.
+func (c *Core) PartingStored() {
+	c.parting.stored = c.parting.storing
+	c.keepParting()
 }
-
-// forgetTokens is for when any incarnation may come to count, unseen.
-func (c *Core) forgetTokens() { clear(c.tokens[:]) }

@@ -1,8 +1,10 @@
 package consensus
 
 import (
+	"encoding/binary"
 	"slices"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 )
@@ -19,11 +21,15 @@ func (s *script) answerOf(p sender, k kind, m *pb.Message, answer kind) *pb.Mess
 
 // tokenFor has seat 3 stop, and returns the token that it is given, or zero.
 func (s *script) tokenFor(leaver sender, members string) uint64 {
-	return s.answerOf(leaver, kindLeave, &pb.Message{Context: []byte(members)}, kindToken).GetIndex()
+	return s.answerOf(leaver, kindRenew, &pb.Message{Context: []byte(members)}, kindToken).GetIndex()
 }
 
-func (s *script) honours(heir sender, value uint64) bool {
-	return s.answerOf(heir, kindReturn, &pb.Message{Index: new(value)}, kindHonoured) != nil
+func (s *script) honours(heir sender, value uint64, forebears ...sender) bool {
+	line := make([]byte, 8*maxLine)
+	for i, p := range forebears {
+		binary.BigEndian.PutUint64(line[8*i:], p.incarnation)
+	}
+	return s.answerOf(heir, kindReturn, &pb.Message{Index: new(value), Context: line}, kindHonoured) != nil
 }
 
 const members = "n1,n2,n3"
@@ -62,58 +68,130 @@ func TestRuleTokenEndsWhenAnotherIncarnationMayCount(t *testing.T) {
 	s.require(s.tokenFor(trustedPeer(3), "n1,new,n3") == 0, "no token is given during a move")
 }
 
+func TestRuleAnHeirsLineCountsAsOne(t *testing.T) {
+	s, first, second, stranger := asTrusted(t, 3), restartedPeer(3, 1), restartedPeer(3, 2), restartedPeer(3, 3)
+	value := s.tokenFor(trustedPeer(3), members)
+	s.append(trustedPeer(2), 2, admitEntry(3, first.incarnation))
+	s.require(s.honours(second, value, first), "an heir may follow one that crashed before it counted")
+	s.require(!s.honours(stranger, value, first), "a copy of that one's mark may not")
+	renewed := s.answerOf(second.trusted(), kindRenew, &pb.Message{Index: new(value), Context: []byte(members)}, kindToken)
+	s.require(renewed.GetIndex() == value, "a token keeps its value for the heir that it was honoured for")
+
+	var line []sender
+	for n := range uint64(len(token{}.heirs)) {
+		line = append(line, restartedPeer(3, 10+n))
+		s.append(trustedPeer(2), 2, admitEntry(3, line[n].incarnation))
+	}
+	s.require(!s.honours(stranger, value, append(line[:len(line)-1], second)...), "a witness that has no room for an admission forgets the token")
+}
+
+func TestRuleALateRequestRenewsNoTokenThatAnHeirHasUsed(t *testing.T) {
+	s := asTrusted(t, 3)
+	value := s.tokenFor(trustedPeer(3), members)
+	s.require(s.honours(restartedPeer(3, 1), value), "a token is honoured")
+	s.require(s.tokenFor(trustedPeer(3), members) != value, "its first holder is told another value")
+}
+
+// given is a witness's clocks as it gives a token.
+var given = Reading{time.Minute, time.Hour}
+
+// witnessAnswers delivers an answer from each of the seats, whose clocks have run for some time since given.
+func (s *script) witnessAnswers(k kind, later Reading, seats ...uint64) {
+	for _, seat := range seats {
+		at := Reading{given.SinceBoot + later.SinceBoot, given.Date + later.Date}
+		s.deliver(s.from(trustedPeer(seat), k, &pb.Message{Index: new(uint64(7)), LogTerm: new(uint64(at.SinceBoot)), Commit: new(uint64(at.Date))}))
+	}
+}
+
+// renews runs a round that the seats answer, and returns the witnesses that the mark then has.
+func (s *script) renews(seats ...uint64) Seats {
+	s.tick(renewTicks)
+	s.witnessAnswers(kindToken, Reading{}, seats...)
+	s.tick(renewTicks)
+	mark := s.Mark()
+	return mark.Claim.witnesses()
+}
+
+func seatsOf(seats ...uint64) (set Seats) {
+	for _, seat := range seats {
+		set = set.with(seat)
+	}
+	return set
+}
+
+func TestRuleAMarkHasTheTokensOfThoseWhoAnswer(t *testing.T) {
+	s := asTrusted(t, 3)
+	s.require(s.renews(2, 3) == seatsOf(2, 3) && s.onDisk == Parting{}, "a full set is only in the mark")
+	s.partingStalls = true
+	s.require(s.renews(2) == seatsOf(2, 3), "a partial set waits for the disk")
+	s.partingStalls = false
+	s.require(s.renews(2) == seatsOf(2) && s.onDisk.Renewing == seatsOf(2), "a silent peer is dropped")
+	s.require(s.renews() == seatsOf(2), "too few answers change nothing")
+	s.clocks.Date += 2 * partialSetLife
+	s.require(s.renews() == 0 && s.onDisk == Parting{}, "tokens that have expired are dropped")
+
+	s.require(asSuspect(t, 3).renews(2, 3) == 0, "a suspect takes no token")
+	s = asTrusted(t, 3)
+	s.tick(renewTicks)
+	s.witnessAnswers(kindToken, Reading{}, 2)
+	s.witnessAnswers(kindToken, Reading{-given.SinceBoot, -given.Date}, 3)
+	s.require(s.renews() == seatsOf(2), "a witness that tells no time is in no full set")
+}
+
+func TestRuleAMoveEndsAReplicasOwnTokens(t *testing.T) {
+	for name, happen := range map[string]func(*script){
+		"a move":     func(s *script) { s.append(trustedPeer(2), 2, moveEntry(3, "new")) },
+		"a snapshot": func(s *script) { s.offer(s.group) },
+	} {
+		s := asTrusted(t, 3)
+		s.renews(2, 3)
+		happen(s)
+		s.require(s.Mark().Claim == Claim{}, "a mark has no token after "+name)
+	}
+}
+
+func TestRuleNoTokenUntilTheDiskHasWhatEarnedTheTrust(t *testing.T) {
+	s := asSuspect(t, 3)
+	s.say(voter2, kindCanvass, pb.MsgVote, 5)
+	s.say(voter2, kindConfirm, pb.MsgHup, 5)
+	s.writesStall = true
+	s.append(voter2, 5, nil)
+	s.require(s.Status().Trusted && s.renews(2, 3) == 0, "the winner's log must be durable")
+
+	s = asSuspect(t, 3)
+	s.catchUpStalls = true
+	s.commit(trustedPeer(2), 2, admitEntry(1, ownIncarnation))
+	s.Disconnected("n2")
+	s.writesStall = true
+	s.raiseTerm(5)
+	s.CaughtUp()
+	s.require(s.Status().Trusted && s.renews(2, 3) == 0, "the term in which it may not vote must be durable")
+}
+
 func TestRuleOnlyATrustedReplicaWhoseDiskIsDoneParts(t *testing.T) {
-	leave := func(s *script) *Parting {
+	parts := func(s *script) bool {
 		s.Leave()
-		s.deliver(s.from(trustedPeer(2), kindToken, &pb.Message{Index: new(uint64(7))}))
-		p, _ := s.Parting()
-		return p
+		s.witnessAnswers(kindToken, Reading{}, 2)
+		s.tick(leaveTicks)
+		return s.onDisk.Tokens[2] == 7
 	}
 	s := asTrusted(t, 3)
-	p := leave(s)
-	s.require(p != nil && p.Tokens[2] == 7 && p.Last == s.last, "one witness of three is enough")
+	s.require(parts(s) && s.Left() && s.onDisk.Last == s.last, "one witness of three is enough")
 	s.append(trustedPeer(2), 2, nil)
-	s.require(p.Last == s.last && !s.campaigns(), "a replica that leaves takes no more part")
-	s.require(leave(asTrusted(t, 5)) == nil, "one witness of five is not")
-	s.require(leave(asSuspect(t, 3)) == nil, "a suspect does not part")
+	s.require(s.onDisk.Last == s.last && !s.campaigns(), "a replica that leaves takes no more part")
+	s.require(!parts(asTrusted(t, 5)), "one witness of five is not")
+	s.require(!parts(asSuspect(t, 3)), "a suspect does not part")
 
 	s = asTrusted(t, 3)
 	s.writesStall = true
 	s.append(trustedPeer(2), 2, nil)
-	s.require(leave(s) == nil, "a parting waits for the disk")
-}
+	s.require(!parts(s), "a parting waits for the disk")
 
-func TestRuleReturnNeedsItsOwnDiskAndEveryWitness(t *testing.T) {
-	returns := func(size int, spoil func(*Stored), honour func(*script)) bool {
-		at := genesis(size)
-		stored := Stored{Checkpoint: at, Hard: Hard{Term: 4, Vote: 2}, Parting: Parting{Term: 4, Vote: 2, Last: at.Position}}
-		for seat := 2; seat <= size/2+1; seat++ {
-			stored.Parting.Tokens[seat] = 7
-		}
-		spoil(&stored)
-		s := startedFrom(t, stored)
-		honour(s)
-		return s.Status().Trusted
-	}
-	asStored := func(*Stored) {}
-	honoured := func(s *script) { s.deliver(s.from(trustedPeer(2), kindHonoured, &pb.Message{})) }
-	forAnother := func(s *script) {
-		e := s.from(trustedPeer(2), kindHonoured, &pb.Message{})
-		e.ToIncarnation--
-		s.deliver(e)
-	}
-	for name, trusted := range map[string]bool{
-		"without a token that is honoured": !returns(3, asStored, honoured),
-		"with an earlier term":             returns(3, func(s *Stored) { s.Hard.Term = 3 }, honoured),
-		"without its vote":                 returns(3, func(s *Stored) { s.Hard.Vote = 0 }, honoured),
-		"with an earlier log":              returns(3, func(s *Stored) { s.Parting.Last.Index++ }, honoured),
-		"by another incarnation's answer":  returns(3, asStored, forAnother),
-		"by one witness of two":            returns(5, asStored, honoured),
-	} {
-		if trusted {
-			t.Error("trust is wrong", name)
-		}
-	}
+	s = asTrusted(t, 3)
+	s.renews(2, 3)
+	s.partingStalls = true
+	parts(s)
+	s.require(s.Mark().Claim == Claim{}, "the mark has no other witnesses than the disk may have")
 }
 
 // A zone is lost, and both members that are left are then restarted in turn, twice.

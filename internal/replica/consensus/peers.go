@@ -20,9 +20,10 @@ type peer struct {
 	heard       int64
 
 	// From its last hello.
-	greeted int64
-	term    uint64
-	last    Position
+	greeted       int64
+	term          uint64
+	last          Position
+	liveWitnesses Seats
 
 	// Kept by a leader.
 	learner   uint64 // the incarnation that is fed as a learner, if any
@@ -75,6 +76,9 @@ func (c *Core) receive(e Envelope) {
 	if c.parting.leaving && e.kind != kindToken {
 		return
 	}
+	if c.node == nil && e.kind >= kindRenew {
+		return // A follower's list of members may be old, and a spare must not take a seat from it.
+	}
 	if c.node == nil && (c.group == 0 || c.group == e.Group && int(e.Size) == len(c.addresses)) {
 		c.sit(e.Group, uint64(e.To), int(e.Size))
 	}
@@ -87,7 +91,7 @@ func (c *Core) receive(e Envelope) {
 	// that are still to come, so it may lead or ask for votes. It is never counted.
 	if !c.holds(seat, e.Address) {
 		c.completeMove(e)
-		counted := e.kind == kindConfirmed || e.kind >= kindLeave || e.kind == kindRaft && isResponse(m.GetType())
+		counted := e.kind == kindConfirmed || e.kind >= kindRenew || e.kind == kindRaft && isResponse(m.GetType())
 		outranks := e.kind == kindRaft && isFromLeader(m.GetType()) && m.GetTerm() >= c.hard.Term
 		if e.kind == kindHello {
 			c.noteUnknownPeer(unknownPeer{seat, e.Address, c.now})
@@ -102,8 +106,9 @@ func (c *Core) receive(e Envelope) {
 	switch {
 	case e.kind == kindHello:
 		p.greeted, p.term, p.last = c.now, m.GetTerm(), Position{m.GetLogTerm(), m.GetIndex()}
-	case e.kind >= kindLeave:
-		c.receiveToken(e)
+		p.liveWitnesses = Seats(m.GetCommit())
+	case e.kind >= kindRenew:
+		c.receiveAboutToken(e)
 	case c.disk.waited(c.now) > deafTicks && m.GetType() != pb.MsgHeartbeat && !isResponse(m.GetType()):
 	case e.kind == kindCanvass:
 		c.canvassed(p, m)
@@ -227,7 +232,7 @@ func (c *Core) sendRaft(m *pb.Message) {
 		e.ToIncarnation = 0 // what Raft knows of the seat may be a former incarnation's
 	}
 	if m.GetType() == pb.MsgVote && m.GetTerm() == c.election.ballot.term {
-		e.kind = kindCanvass
+		e.kind, m.Commit = kindCanvass, new(uint64(c.election.ballot.leftOut))
 	}
 	if c.config.DeferAppends && m.GetType() == pb.MsgApp && p.is(isTrusted) {
 		c.sendAppend(e)
@@ -283,5 +288,6 @@ func (c *Core) flags() peerFlags {
 
 func (c *Core) greet(seat uint64, address string) {
 	hello := &pb.Message{Term: new(c.hard.Term), LogTerm: new(c.last.Term), Index: new(c.last.Index)}
+	hello.Commit = new(uint64(c.liveWitnesses()))
 	c.work.Send = append(c.work.Send, c.envelope(kindHello, seat, address, hello))
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -20,8 +21,12 @@ type script struct {
 	written Hard
 	relayed []string
 	recall  uint64
+	clocks  Reading
+	onDisk  Parting
 
 	writesStall, appliesStall, catchUpStalls bool
+	partingStalls                            bool
+	toStore                                  *Parting
 	write                                    *Write
 	apply                                    *Apply
 }
@@ -56,7 +61,10 @@ func genesis(size int) Checkpoint {
 
 func startedFrom(t *testing.T, stored Stored) *script {
 	config := Config{Address: "n1", Incarnation: ownIncarnation, KeepLog: 1 << 20, MaxLog: 1 << 20, Pipeline: 3}
-	return &script{Core: New(config, stored), t: t, answers: map[any]error{}}
+	s := &script{t: t, answers: map[any]error{}, clocks: Reading{time.Second, time.Hour}}
+	config.Clocks = func() Reading { return s.clocks }
+	s.Core = New(config, stored)
+	return s
 }
 
 // asSuspect returns a member that has just started, in term 1.
@@ -110,7 +118,11 @@ func (s *script) drain() {
 		if work.Apply != nil {
 			s.apply = work.Apply
 		}
+		s.toStore = cmp.Or(work.Parting, s.toStore)
 		switch {
+		case s.toStore != nil && !s.partingStalls:
+			s.onDisk, s.toStore = *s.toStore, nil
+			s.PartingStored()
 		case work.CatchUp && !s.catchUpStalls:
 			s.CaughtUp()
 		case s.write != nil && !s.writesStall:

@@ -75,13 +75,24 @@ func (m *nemesis) restart(n *node) {
 	if n.core == nil {
 		return
 	}
-	n.crash()
-	m.after(m.span(), n.start)
-	if m.chance(0.5) { // only the process died, so its connections close
-		for _, other := range m.nodes {
-			other.later(m.delay(), func() { other.core.Disconnected(n.address) })
-		}
+	if m.after(m.span(), n.start); m.chance(0.5) {
+		n.crash()
+		return
 	}
+	n.crashProcess() // Its connections close.
+	for _, other := range m.nodes {
+		other.later(m.delay(), func() { other.core.Disconnected(n.address) })
+	}
+	if m.chance(0.3) {
+		n.backups = append(n.backups, n.snapshot())
+	}
+}
+
+// snapshot copies the disk and the memory of a host whose process is down.
+func (n *node) snapshot() image {
+	copied := n.disk.clone()
+	copied.memory = new(n.memory)
+	return copied
 }
 
 func (m *nemesis) powerCut(*node) {
@@ -101,7 +112,9 @@ func (m *nemesis) rollBack(n *node) {
 func (m *nemesis) swapDisk(n *node, disk image) {
 	if m.restart(n); m.damage(n) {
 		m.log("%s gets a disk at %v", n.address, disk.last())
-		n.disk = disk
+		if n.disk = disk; disk.memory != nil {
+			n.memory, n.disk.memory = *disk.memory, nil
+		}
 	}
 }
 

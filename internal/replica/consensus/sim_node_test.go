@@ -3,6 +3,7 @@ package consensus
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -20,6 +21,8 @@ type image struct {
 	hard    Hard
 	entries []*pb.Entry
 	parting Parting
+	// memory is set in a copy that was made with its host's memory, while the process was down.
+	memory *Mark
 }
 
 func (d image) clone() image {
@@ -28,7 +31,7 @@ func (d image) clone() image {
 }
 
 func (d image) stored() Stored {
-	return Stored{d.state.Checkpoint, d.hard, slices.Clone(d.entries), d.parting}
+	return Stored{d.state.Checkpoint, d.hard, slices.Clone(d.entries), d.parting, Mark{}}
 }
 
 func (d image) last() Position {
@@ -55,7 +58,10 @@ type node struct {
 	state, staged machine
 	begun         packet // a copy that it has not installed, and may resume at a later invitation
 	disk          image
+	memory        Mark // its host's
+	clockRate     int  // in hundredths
 	writing       *Write
+	storing       *Parting
 	deferring     *Core // whose SendDeferred is due
 
 	pausedUntil, stalledUntil int
@@ -80,20 +86,42 @@ func (n *node) start() {
 	}
 	keep := pick(n.world, 2, 10, 1000) * entryOverhead
 	n.state, n.pausedUntil = n.disk.state, 0
+	stored := n.disk.stored()
+	stored.Mark = n.memory
 	n.core = New(Config{
 		Address: n.address, Incarnation: n.random.Uint64() | 1,
 		KeepLog: keep, MaxLog: 32 * keep, Pipeline: 1 + n.random.IntN(3), PacedProposals: n.random.IntN(2) == 0,
-		DeferAppends: n.random.IntN(2) == 0, QuickFailover: n.quick, disabledRules: n.disabledRules,
-	}, n.disk.stored())
+		DeferAppends: n.random.IntN(2) == 0, QuickFailover: n.quick, disabledRules: n.disabledRules, Clocks: n.clocks,
+	}, stored)
+	n.memory = n.core.Mark()
 	n.log("%s starts at %v, term %d", n.address, n.core.last, n.core.hard.Term)
+	n.startTicker()
+}
+
+func (n *node) startTicker() {
 	period := tick - 5 + n.random.IntN(11) // clocks are off by up to 10%
 	var ticker func()
 	ticker = func() { n.core.Tick(); n.later(period, ticker) }
 	n.later(n.random.IntN(tick), ticker)
 }
 
-// crash stops the node. A write under way is lost, done, or cut off after its snapshot.
+// clocks has a true date, and a time since boot that is off by up to 10%.
+func (n *node) clocks() Reading {
+	now := time.Duration(n.now) * time.Millisecond
+	return Reading{time.Second + now*time.Duration(n.clockRate)/100, time.Hour + now}
+}
+
+// crash stops the node and its host.
 func (n *node) crash() {
+	n.crashProcess()
+	n.memory = Mark{}
+}
+
+// crashProcess stops the node. A write under way is lost, done, or cut off after its snapshot.
+func (n *node) crashProcess() {
+	if n.storing != nil && n.chance(0.5) {
+		n.disk.parting = *n.storing
+	}
 	if w := n.writing; w != nil && n.chance(0.5) {
 		if w.Install != nil && n.chance(0.5) {
 			n.disk.state = n.staged
@@ -102,7 +130,7 @@ func (n *node) crash() {
 		}
 	}
 	n.log("%s crashes", n.address)
-	n.core, n.writing = nil, nil
+	n.core, n.writing, n.storing = nil, nil, nil
 }
 
 // later gives an input to this incarnation after a delay.
@@ -121,6 +149,7 @@ func (n *node) input(core *Core, f func()) {
 		return
 	}
 	f()
+	n.memory = core.Mark()
 	work := core.Take()
 	for _, e := range work.Send {
 		n.send(n, e)
@@ -128,6 +157,10 @@ func (n *node) input(core *Core, f func()) {
 	if w := work.Write; w != nil {
 		n.writing = w
 		n.later(n.diskDelay(), func() { n.written(w) })
+	}
+	if p := work.Parting; p != nil {
+		n.storing = p
+		n.later(n.diskDelay(), func() { n.disk.parting, n.storing = *p, nil; core.PartingStored() })
 	}
 	if a := work.Apply; a != nil {
 		n.later(n.diskDelay(), func() { n.apply(a) })

@@ -8,29 +8,33 @@ import (
 	"github.com/placewell/placewell/internal/testing/mutant"
 )
 
-// stopCleanly stops n as package replica does. It returns copies of its disk: from before the stop, from the
+// leave has n store its tokens, as package replica does before it stops.
+func (w *world) leave(n *node) {
+	core := n.core
+	if core == nil {
+		return
+	}
+	w.run(w.random.IntN(100))
+	w.log("%s leaves", n.address)
+	n.input(core, core.Leave)
+	for limit := w.now + second; n.core == core && w.now < limit && (!core.parting.leaving || !core.Left()); {
+		w.run(1)
+	}
+}
+
+// stopCleanly stops n as package replica does, and then perhaps its host. It returns copies of its disk: from before the stop, from the
 // stop itself, and one that was made file by file, with the log from before and the tokens from after.
 func (w *world) stopCleanly(n *node) []image {
 	core, before := n.core, n.disk.clone()
 	if core == nil {
 		return nil
 	}
-	w.run(w.random.IntN(100))
-	w.log("%s leaves", n.address)
-	n.input(core, core.Leave)
-	for limit := w.now + second; n.core == core && w.now < limit; w.run(1) {
-		if parting, waiting := core.Parting(); parting != nil {
-			n.disk.parting = *parting
-			break
-		} else if !waiting {
-			break
-		}
-	}
+	w.leave(n)
 	atStop, torn := n.disk.clone(), before.clone()
 	torn.parting = atStop.parting
 	w.run(w.random.IntN(100)) // The process lives on for a moment.
 	if n.core == core {
-		n.crash()
+		pick(w, n.crash, n.crashProcess)()
 	}
 	return []image{before, atStop, atStop, torn}
 }
@@ -43,8 +47,11 @@ func (m *nemesis) restartCleanly(n *node) {
 // returnTwice restarts n cleanly, and lets it come to count in any of the ways that it can. It then commits with the
 // leader while the rest lag, goes back to a disk from around its stop, and is left alone with those that lag.
 func (m *nemesis) returnTwice(n *node) {
+	if m.chance(0.6) { // Its tokens are then from just enough witnesses, and its heir need not wait.
+		m.cutOnly(m.minorityBeside(n)...)
+	}
 	disks := m.stopCleanly(n)
-	if disks == nil {
+	if m.cutOnly(); disks == nil {
 		return
 	}
 	if m.chance(0.7) {
@@ -99,7 +106,7 @@ func (m *nemesis) outrun(n *node) {
 // replayAll delivers again every old envelope about a token.
 func (m *nemesis) replayAll() {
 	for _, p := range m.attic {
-		if p.envelope.kind >= kindLeave {
+		if p.envelope.kind >= kindRenew {
 			m.after(m.random.IntN(second), p.deliver)
 		}
 	}
@@ -125,14 +132,14 @@ func TestSimulationOfCleanStops(t *testing.T) { simulate(t, partings, *seedCount
 // The simulation alone must show that the loss of each of these rules loses a commit.
 func TestMutantsOfCleanStopsLoseCommits(t *testing.T) {
 	for _, r := range []struct{ rule, file, right, wrong string }{
-		{"a token is good once", "parting.go", "value == t.value && t.claim(e.FromIncarnation)", "value == t.value"},
-		{"only the last token is good", "parting.go", "value == t.value && ", ""},
-		{"a token needs its witness", "parting.go", "		c.parting.found = p\n", "c.parting.found, c.trustState.trusted = p, p.Tokens != Parting{}.Tokens\n"},
-		{"a token needs its log", "parting.go", " && p.Last == c.last", ""},
-		{"an admission uses a token up", "parting.go", "seat != 0 && incarnation != ", "false && incarnation != "},
+		{"a token is good once", "witness.go", " && t.heirsWithin(line[:]...)", ""},
+		{"only the last token is good", "witness.go", "e.Raft.GetIndex() == t.value && ", ""},
+		{"a token needs its witness", "heir.go", "p.held = stored.Parting.Claim", "p.held, c.trustState.trusted = stored.Parting.Claim, true"},
+		{"a token needs its log", "heir.go", "stored.Parting.Stamp == c.disk.stamp", "stored.Parting.Term == c.hard.Term && stored.Parting.Vote == c.hard.Vote"},
+		{"an admission uses a token up", "witness.go", "c.tokens[seat].note(incarnation)", "_ = incarnation"},
 		{"a vote in a ballot ends a token", "ballot.go", "c.forgetTokens()\n	c.step(m)", "c.step(m)"},
 		{"a replica that leaves takes no more part", "peers.go", "c.parting.leaving && e.kind != kindToken", "false"},
-		{"the witnesses make a majority", "parting.go", "given != 0 && witnesses < c.majority()", "given != 0 && witnesses < c.majority() { witnesses++ }; if given != 0 && p.Tokens == (Parting{}).Tokens"},
+		{"the witnesses make a majority", "heir.go", "!c.enough(p.honoured&p.held.witnesses())", "p.honoured == 0"},
 	} {
 		t.Run(r.rule, func(t *testing.T) {
 			t.Parallel()

@@ -181,7 +181,7 @@ func strandedCandidate(seed uint64, f disabledRules, trace func(string, ...any))
 		switch {
 		case p.envelope.kind == kindCanvass:
 			canvasses[p.to] = p
-		case p.to == candidate && p.envelope.Raft.GetType() == pb.MsgVoteResp, p.envelope.kind >= kindConfirm:
+		case p.to == candidate && p.envelope.Raft.GetType() == pb.MsgVoteResp, p.envelope.kind == kindConfirm, p.envelope.kind == kindConfirmed:
 			w.after(1, p.deliver)
 		}
 	}

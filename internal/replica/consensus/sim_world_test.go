@@ -25,6 +25,7 @@ type world struct {
 	now           int
 	events        events
 	serial        int
+	excused       int // the events during which a recovery waited for tokens to expire
 
 	quick bool // the cores have Config.QuickFailover
 	size  int
@@ -79,6 +80,7 @@ func newWorld(seed uint64, size int, f disabledRules, trace func(string, ...any)
 
 func (w *world) addNode(seat int) *node {
 	n := &node{world: w, id: len(w.nodes), seat: seat, address: fmt.Sprint("n", len(w.nodes)+1), damaged: true}
+	n.clockRate = 90 + w.random.IntN(21)
 	w.nodes = append(w.nodes, n)
 	return n
 }
@@ -94,7 +96,7 @@ func (w *world) chance(p float64) bool { return p > 0 && w.random.Float64() < p 
 func pick[T any](w *world, from ...T) T { return from[w.random.IntN(len(from))] }
 
 func (w *world) after(delay int, run func()) {
-	if w.serial++; w.serial > maxEvents {
+	if w.serial++; w.serial-w.excused > maxEvents {
 		fail(errNoProgress, "a storm of messages")
 	}
 	heap.Push(&w.events, &event{w.now + delay, w.serial, run})
@@ -110,9 +112,21 @@ func (w *world) run(duration int) {
 	w.now = end
 }
 
-// await runs until done, and fails if that takes too long.
+// longestExpiry is how long a recovery may wait for tokens to expire, on the slowest clock.
+var longestExpiry = int(outlast(partialSetLife)) * (tick + 5)
+
+func (n *node) awaitsExpiry() bool {
+	return n.core != nil && n.core.node != nil && n.core.leaderless() && n.core.outlivedBy(n.core.leftOut(), n.core.liveWitnesses())
+}
+
+// await runs until done, and fails if that takes too long. A recovery's wait for tokens has a limit of its own.
 func (w *world) await(what string, done func() bool) {
-	for limit := w.now + 60*second; !done(); w.run(tick) {
+	for limit, waited := w.now+60*second, 0; !done(); w.run(tick) {
+		for waited < longestExpiry && slices.ContainsFunc(w.nodes, (*node).awaitsExpiry) && !done() {
+			before := w.serial
+			w.run(tick)
+			limit, waited, w.excused = limit+tick, waited+tick, w.excused+w.serial-before
+		}
 		if w.now > limit {
 			var statuses []Status
 			for _, n := range w.nodes {

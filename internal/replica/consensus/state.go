@@ -79,12 +79,13 @@ func validSize(n uint64) bool { return n%2 == 1 && n <= MaxSeats }
 // Hard is Raft's durable state. Commit is only a hint, and may be behind.
 type Hard struct{ Term, Vote, Commit uint64 }
 
-// Stored is what a replica finds on its disk.
+// Stored is what a replica finds as it starts.
 type Stored struct {
 	Checkpoint Checkpoint
 	Hard       Hard
 	Entries    []*pb.Entry // consecutive
-	Parting    Parting     // of the last clean stop, if there was one
+	Parting    Parting     // as last stored
+	Mark       Mark        // from the host's memory, or zero
 }
 
 // Continues reports whether the log is of use with the state: it holds the

@@ -157,6 +157,8 @@ func (c *Core) whyLeaderless() string {
 		return "no trusted majority: waiting for " + strings.Join(silent, ", ") + " (if dead for good, " + remedy + ")"
 	case emptyMajority:
 		return "most members lost their disks, and perhaps commits: recover without them to go on from what is left"
+	case liveToken:
+		return c.whyExpiryIsAwaited()
 	default:
 		return "electing a leader"
 	}

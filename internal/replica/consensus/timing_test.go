@@ -85,11 +85,13 @@ func TestCommitCostsOneMessageEachWay(t *testing.T) {
 	t.Parallel()
 	w, _ := settled(1, 3)
 	w.slowness = 1
-	messages, before, reads := 0, len(w.commits), w.reads
+	messages, renewals, before, reads := 0, 0, len(w.commits), w.reads
 	relayed := map[uint64]bool{} // by index
 	w.tap = func(p packet) {
 		if index := p.envelope.Raft.GetIndex(); p.envelope.kind == kindRelay && !relayed[index] {
 			relayed[index] = true
+		} else if p.envelope.kind >= kindRenew {
+			renewals++
 		} else {
 			messages++
 		}
@@ -100,6 +102,10 @@ func TestCommitCostsOneMessageEachWay(t *testing.T) {
 	batches := len(w.commits) - before
 	if t.Logf("%d batches took %d messages", batches, messages); messages > 4*batches+8*110+4*int(w.reads-reads) {
 		t.Fail()
+	}
+	// Each of three members asks the other two, a little over twice a second on a fast clock.
+	if renewals > 3*2*2*23 {
+		t.Errorf("tokens took %d messages", renewals)
 	}
 }
 

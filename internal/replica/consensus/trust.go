@@ -9,6 +9,7 @@ import (
 type trustState struct {
 	trusted    bool
 	votesAfter uint64 // it never votes in this term or an earlier one
+	logTerm    uint64 // of the last entry that it had when it came to be trusted
 	admittedAt uint64 // the index of a committed entry that names it
 	catchingUp bool
 	ownAck     *pb.Message // withheld by a leader that is still suspect
@@ -86,6 +87,10 @@ func (c *Core) CaughtUp() {
 func (c *Core) trust() {
 	if !c.trustState.trusted {
 		c.trustState.trusted, c.trustState.votesAfter = true, c.hard.Term
+		c.trustState.logTerm = c.last.Term
+		// What it inherited may be old, unless it is by those tokens that it counts.
+		c.forgetTokens()
+		c.dropClaim()
 		if ack := c.trustState.ownAck; ack != nil {
 			c.step(ack)
 		}

@@ -19,6 +19,8 @@ type Work struct {
 	Write *Write
 	// Apply must be executed, and then reported with Applied. It need not be durable.
 	Apply *Apply
+	// Parting must replace the one on the disk, durably and atomically. Then call PartingStored.
+	Parting *Parting
 	// Answers end requests, other than proposals that committed.
 	Answers []Answer
 	// Relay holds the Relay of proposals that are committed, and were made elsewhere.
@@ -77,6 +79,7 @@ type disk struct {
 	writing, applying bool  // element 0 has been handed out
 	writeAt, applyAt  int64 // and when
 	hard              Hard  // as last queued
+	stamp             Stamp // of what is durable
 	offered           Checkpoint
 	installing        bool
 	full              bool
@@ -222,6 +225,7 @@ func (c *Core) Written() {
 	d := &c.disk
 	w := d.writes[0]
 	d.writes, d.writing = slices.Delete(d.writes, 0, 1), false
+	d.stamp = d.stamp.after(w)
 	if w.Install != nil {
 		d.installing = false
 		c.log.reset(w.Install.Position)

@@ -282,7 +282,7 @@ func (c *Cluster) Close() {
 	var wg sync.WaitGroup
 	all := readProcesses()
 	for _, m := range c.Members() {
-		wg.Go(func() { m.kill(all) })
+		wg.Go(func() { m.kill(all); m.forgetMarks() })
 	}
 	wg.Wait()
 	if c.reservation != nil {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"syscall"
@@ -45,6 +46,7 @@ type Member struct {
 	mu      sync.Mutex
 	run     *run          // nil until Start and after Kill
 	pastCPU time.Duration // of the runs that were killed
+	marks   []string      // the files that its runs have kept in the host's memory
 }
 
 // run is one life of a member's server.
@@ -130,22 +132,50 @@ func (m *Member) Stop() error {
 	if r == nil {
 		return nil
 	}
+	m.noteMarks()
 	m.run = nil
 	_ = r.process.Signal(syscall.SIGTERM) // fails only if it has exited
 	<-r.exited
 	return r.err
 }
 
-// Kill sends SIGKILL, and returns when the server has gone.
+// Kill imitates the death of the member's host. It is Crash, and the host's memory is lost too.
 func (m *Member) Kill() {
+	m.Crash()
+	m.forgetMarks()
+}
+
+// Crash sends SIGKILL, and returns when the server has gone. What a replica keeps in its host's memory stays.
+func (m *Member) Crash() {
 	if !m.Remote {
 		m.kill(readProcesses())
 	}
 }
 
+// noteMarks finds the server's files in the host's memory, while it still has them open. The caller holds mu.
+func (m *Member) noteMarks() {
+	descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", m.run.pid())) // The pattern is valid.
+	for _, descriptor := range descriptors {
+		path, _ := os.Readlink(descriptor) // It fails if the file has just been closed.
+		if filepath.Dir(path) == fmt.Sprint("/dev/shm/placewell-", os.Geteuid()) {
+			m.marks = append(m.marks, path)
+		}
+	}
+}
+
+func (m *Member) forgetMarks() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, path := range m.marks {
+		_ = os.Remove(path) // It may be listed twice.
+	}
+	m.marks = nil
+}
+
 func (m *Member) kill(all processes) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.noteMarks()
 	if pid := m.run.pid(); pid != 0 {
 		m.pastCPU += all.cpu(pid)
 		_ = m.run.process.Kill() // fails only if it has just exited
@@ -179,6 +209,9 @@ func (m *Member) UnlessPaused(f func()) {
 
 // Signal sends any signal, and does not wait.
 func (m *Member) Signal(s syscall.Signal) {
+	m.mu.Lock()
+	m.noteMarks()
+	m.mu.Unlock()
 	if pid := m.PID(); pid != 0 {
 		readProcesses().signal(pid, s)
 	}

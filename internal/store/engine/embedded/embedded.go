@@ -44,8 +44,9 @@ type Config struct {
 	Dialer       *rpc.Dialer
 	Server       *rpc.Server
 	Logger       *slog.Logger
-	// KeepLog is as in replica.Config.
-	KeepLog func(replica.Getter) uint64
+	// KeepMark and KeepLog are as in replica.Config.
+	KeepMark bool
+	KeepLog  func(replica.Getter) uint64
 	// Relay takes the messages of other servers' CommitAndRelay. It must not wait.
 	Relay func([]byte)
 }
@@ -83,7 +84,7 @@ func Open(config Config) (*Engine, error) {
 		Dir: config.Dir, Address: config.Address, Members: config.Replicas, Role: pki.Store,
 		Dialer: config.Dialer, Server: config.Server, Logger: config.Logger,
 		CacheBytes: cmp.Or(config.CacheBytes, defaultCache), MemtableBytes: generationBytes,
-		PacedProposals: true, DeferAppends: true, QuickFailover: true, Relay: config.Relay, KeepLog: config.KeepLog,
+		KeepMark: config.KeepMark, PacedProposals: true, DeferAppends: true, QuickFailover: true, Relay: config.Relay, KeepLog: config.KeepLog,
 	}, machine)
 	if err != nil {
 		return nil, err

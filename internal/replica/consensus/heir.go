@@ -1,0 +1,77 @@
+package consensus
+
+import (
+	"encoding/binary"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// inherit takes the tokens that were left for the disk as it is, if there are any.
+func (c *Core) inherit(stored Stored) {
+	p, mark := &c.parting, &stored.Mark
+	// A copy that was made file by file may have the tokens and an earlier log.
+	if stored.Parting.Stamp == c.disk.stamp {
+		p.held = stored.Parting.Claim
+	}
+	if mark.describes(c) {
+		c.tokens = mark.Witnessed
+		if mark.Claim.witnesses() != 0 {
+			p.held = mark.Claim
+		}
+	}
+	if p.held.witnesses() != 0 {
+		p.held.extend(c.config.Incarnation)
+	}
+	p.marked = p.held
+	c.noteUnspentTokens()
+}
+
+// showTokens runs at a suspect's ticks.
+func (c *Core) showTokens() {
+	p := &c.parting
+	if c.trustIfHonoured(); c.trustState.trusted || c.now%heartbeatTicks != 0 {
+		return
+	}
+	for seat := range c.others() {
+		if value := p.held.Tokens[seat]; value != 0 && !p.honoured.has(seat) {
+			line, _ := binary.Append(nil, binary.BigEndian, p.held.Line[:]) // Numbers always encode.
+			c.sendToken(kindReturn, seat, &pb.Message{Index: new(value), Context: line, Reject: new(c.partial(&p.held) == 0)})
+		}
+	}
+}
+
+// receiveHonour takes a witness's word that no other incarnation has counted. The heir judges the token's
+// age, by two readings of the witness's clocks, so no delay of a message can make a token look younger.
+func (c *Core) receiveHonour(e Envelope) {
+	p, seat, life := &c.parting, uint64(e.From), partialSetLife
+	if c.partial(&p.held) == 0 {
+		life = fullSetLife
+	}
+	given := p.held.Given[seat]
+	expired := given != Reading{} && readingIn(e.Raft).since(given) > life
+	if c.trustState.trusted || expired {
+		return
+	}
+	p.honoured = p.honoured.with(seat)
+	// A copy of the witness from before this answer would give it again, so that copy must not count.
+	c.tokens[seat].note(e.FromIncarnation)
+	c.trustIfHonoured()
+}
+
+func (c *Core) trustIfHonoured() {
+	p := &c.parting
+	copyMayCount := c.partial(&p.held) == 0 && c.now < outlast(fullSetLife)
+	if copyMayCount || !c.enough(p.honoured&p.held.witnesses()) {
+		return
+	}
+	// An admission is better where it can be had, since trust then waits for Work.CatchUp.
+	mayFindLeader := c.now < recentTicks && c.leaderless()
+	hasWorkingLeader := !c.leaderless() && (c.lead == c.seat || !c.peers[c.lead].is(isStalled))
+	if mayFindLeader || hasWorkingLeader {
+		return
+	}
+	held, witnessed := p.held, c.tokens
+	c.trustWithoutAdmission()
+	held.Line = [maxLine]uint64{c.config.Incarnation}
+	p.held, p.marked, c.tokens = held, held, witnessed
+}

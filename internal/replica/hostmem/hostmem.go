@@ -1,0 +1,170 @@
+// Package hostmem keeps a small value in the host's memory, where it outlasts its
+// process and not a reboot. Storing the value takes no system call.
+//
+// Each value is a file in /dev/shm, in a folder that only its user can enter. It may vanish whenever its
+// process is not running, so use it only for what can be done without.
+package hostmem
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxFiles is how many of a user's values are kept while no process has them open. Each takes a page.
+const maxFiles = 1024
+
+// Only tests change these.
+var (
+	root     = "/dev/shm"
+	bootFile = "/proc/sys/kernel/random/boot_id"
+)
+
+// A Cell is an open value. T must have no pointers. It is not safe for concurrent use.
+type Cell[T comparable] struct {
+	file   *os.File
+	memory []byte
+	page   *page[T]
+}
+
+// page has two copies, so that a process which is killed while it stores one leaves the other whole.
+type page[T any] struct {
+	current atomic.Uint32
+	copies  [2]T
+}
+
+// Open returns the cell that belongs to a directory and a name. It holds the zero value at first, and again after a
+// reboot. The name must change with the layout of T. Open fails if another process has the cell open.
+func Open[T comparable](dir, name string) (_ *Cell[T], err error) {
+	boot, err := os.ReadFile(bootFile) // The files would outlast a reboot if root were a disk.
+	if err != nil {
+		return nil, err
+	}
+	prefix, err := prefixOf(dir)
+	if err != nil {
+		return nil, err
+	}
+	size := int(unsafe.Sizeof(page[T]{}))
+	file, err := lock(prefix+digest(fmt.Sprintln(name, string(boot), size)), os.O_CREATE)
+	if err != nil {
+		return nil, err
+	}
+	c := &Cell[T]{file: file}
+	if c.memory, err = mapFile(file, size); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", file.Name(), err), file.Close())
+	}
+	c.page = (*page[T])(unsafe.Pointer(&c.memory[0]))
+	sweep(filepath.Dir(prefix))
+	return c, nil
+}
+
+// mapFile first writes the missing bytes, since a store to a page that has no room would kill the process.
+func mapFile(file *os.File, size int) ([]byte, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if _, err := file.WriteAt(make([]byte, max(int64(size)-info.Size(), 0)), info.Size()); err != nil {
+		return nil, err
+	}
+	return unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+}
+
+// Load returns the value.
+func (c *Cell[T]) Load() T { return c.page.copies[c.page.current.Load()%2] }
+
+// Store replaces the value, atomically as any later process sees it.
+func (c *Cell[T]) Store(value *T) {
+	if current := c.page.current.Load() % 2; c.page.copies[current] != *value {
+		c.page.copies[1-current] = *value
+		c.page.current.Store(1 - current)
+	}
+}
+
+// Touch notes that the cell is still in use. Those that were used longest ago are the first to be removed.
+func (c *Cell[T]) Touch() { _ = os.Chtimes(c.file.Name(), time.Time{}, time.Now()) }
+
+// Close leaves the value to the next process.
+func (c *Cell[T]) Close() error {
+	c.Touch()
+	return errors.Join(unix.Munmap(c.memory), c.file.Close())
+}
+
+// Forget removes this user's cells of a directory, as a reboot would.
+func Forget(dir string) error {
+	prefix, err := prefixOf(dir)
+	if err != nil {
+		return err
+	}
+	paths, err := filepath.Glob(prefix + "*")
+	for _, path := range paths {
+		err = errors.Join(err, os.RemoveAll(path))
+	}
+	return err
+}
+
+// prefixOf returns how the paths of a directory's cells begin. It makes the user's folder, and refuses one that others can change.
+func prefixOf(dir string) (string, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return "", err
+	}
+	folder := filepath.Join(root, fmt.Sprint("placewell-", os.Geteuid()))
+	if err := os.Mkdir(folder, 0o700); err != nil && !errors.Is(err, os.ErrExist) {
+		return "", err
+	}
+	info, err := os.Lstat(folder)
+	if err != nil {
+		return "", err
+	}
+	if !info.IsDir() || info.Mode().Perm()&0o077 != 0 || int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() {
+		return "", fmt.Errorf("%s is not a directory of this user alone", folder)
+	}
+	return filepath.Join(folder, digest(dir)+"-"), nil
+}
+
+func digest(text string) string {
+	sum := sha256.Sum256([]byte(text))
+	return fmt.Sprintf("%x", sum[:12])
+}
+
+// lock opens a file that no other process has open.
+func lock(path string, flags int) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("another process uses %s: %w", path, err), file.Close())
+	}
+	return file, nil
+}
+
+// sweep removes the closed cells beyond the maxFiles that were used last. What it fails to remove is left for the next.
+func sweep(folder string) {
+	entries, _ := os.ReadDir(folder)
+	if len(entries) <= maxFiles {
+		return
+	}
+	var files []os.FileInfo
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil {
+			files = append(files, info)
+		}
+	}
+	slices.SortFunc(files, func(a, b os.FileInfo) int { return b.ModTime().Compare(a.ModTime()) })
+	for _, info := range files[min(maxFiles, len(files)):] {
+		if file, err := lock(filepath.Join(folder, info.Name()), 0); err == nil {
+			_ = errors.Join(os.Remove(file.Name()), file.Close())
+		}
+	}
+}
