@@ -51,6 +51,11 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "The continuous backup has a problem, such as bases or pruning that fail. Run `placewell status`."}
+      - alert: PlacewellBackupLost
+        expr: placewell_backup_lost == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "The continuous backup has lost files, and with them earlier instants. Run `placewell status`."}
       - alert: PlacewellBackupOff
         expr: max(present_over_time(placewell_backup_problem[1d])) unless on() placewell_backup_problem
         for: 15m
