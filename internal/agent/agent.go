@@ -17,6 +17,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/decl"
 	"github.com/placewell/placewell/internal/agent/host"
 	"github.com/placewell/placewell/internal/agent/settings"
+	"github.com/placewell/placewell/internal/agent/spans"
 	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/agent/task"
 	"github.com/placewell/placewell/internal/agent/timing"
@@ -126,6 +127,11 @@ type method struct {
 
 // New returns an agent that has no lease and runs no module.
 func New(config Config) *Agent {
+	if config.Program.Tracer != nil {
+		traced := *config.Program
+		traced.Tracer = spans.Hiding(traced.Tracer, config.Settings.Hide)
+		config.Program = &traced
+	}
 	program := config.Program
 	a := &Agent{
 		config: config, methods: make([]method, len(program.Bindings)), byID: make([]*method, len(decl.Declared())),
@@ -146,7 +152,7 @@ func New(config Config) *Agent {
 	a.ServeUntil(0)
 	a.workload.detached.doors = map[int]moduleDoor{}
 	a.overdue.closed = make(chan struct{})
-	a.notices.Changed = config.Changed
+	a.notices.Changed, a.notices.Hide = config.Changed, config.Settings.HideText
 	a.stopping, a.stop = context.WithCancel(context.Background())
 	a.versionState.Store(newVersionState(a.stopping, config.Version))
 	a.instants = kv.ClockOf(config.Store)
@@ -239,6 +245,10 @@ func (a *Agent) Status() control.ProcessStatus {
 		}
 	}
 	slices.Sort(status.Swept)
+	status.Problem = a.config.Settings.HideText(status.Problem)
+	for i := range status.Running {
+		status.Running[i].Down = a.config.Settings.HideText(status.Running[i].Down)
+	}
 	return status
 }
 
@@ -282,6 +292,11 @@ func (a *Agent) bound(m *decl.Method) *method {
 
 func (a *Agent) moduleName(module int) string { return a.config.Program.Modules[module].Name }
 
+// log returns the default logger, with the settings hidden in any error. The program's errors must go to no other.
+func (a *Agent) log() *slog.Logger {
+	return slog.New(a.config.Settings.Handler(slog.Default().Handler()))
+}
+
 func (a *Agent) logger(e *versionState, module int) *slog.Logger {
-	return slog.With("version", e.version, "module", a.moduleName(module))
+	return a.log().With("version", e.version, "module", a.moduleName(module))
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"time"
 
 	"github.com/placewell/placewell/internal/agent/host"
@@ -83,7 +82,7 @@ func (a *Agent) runAssignment(ctx context.Context, d assignment, modules []int, 
 			if failingSince = cmp.Or(failingSince, time.Now()); d.sweep == "" && time.Since(failingSince) >= checkPatience {
 				a.noteResult(state, err)
 			}
-			slog.Warn("cannot finish yet, and will try again", "version", a.versionState.Load().version, "error", err)
+			a.log().Warn("cannot finish yet, and will try again", "version", a.versionState.Load().version, "error", err)
 			sleep.For(ctx, firstPause)
 		}
 		sleep.For(ctx, backoff.Next())
@@ -119,7 +118,7 @@ func (a *Agent) runChecks(ctx context.Context, modules []int) (again bool, _ err
 			cancel()
 			if err = cmp.Or(err, end.err); err != nil {
 				again = !late && (outcome.Retryable(err) || end.unknown || end.lapsed)
-				return again, fmt.Errorf("a check of module %s failed: %w", a.moduleName(module), a.config.Settings.Hide(err))
+				return again, fmt.Errorf("a check of module %s failed: %w", a.moduleName(module), err)
 			}
 		}
 	}

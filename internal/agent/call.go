@@ -149,7 +149,7 @@ func (s *scope) note(err error) error {
 // it as an error. It must be called while the stack is still there.
 func (f *frame) panicked(what string, value any) error {
 	if value != http.ErrAbortHandler { //nolint:errorlint // as net/http compares it
-		Logger(f).Error(what+" panicked", "panic", f.scope.agent.config.Settings.HideText(fmt.Sprint(value)), "stack", string(debug.Stack()))
+		Logger(f).Error(what+" panicked", "panic", fmt.Errorf("%v", value), "stack", string(debug.Stack()))
 	}
 	if cause, ok := value.(error); ok {
 		return fmt.Errorf("%s %w: %w", what, outcome.ErrPanicked, cause)

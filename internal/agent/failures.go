@@ -100,12 +100,12 @@ func (a *Agent) record(f *frame, r failure.Record, cause error) {
 	}
 	// Package fmt survives an Error method that panics.
 	if cause != nil {
-		r.Cause = fmt.Sprint(cause)
+		r.Cause = a.config.Settings.HideText(fmt.Sprint(cause))
 	}
 	for call := t.last.Load(); call != nil; call = call.before {
 		m := program.Methods[call.method]
 		r.Calls = append(r.Calls, failure.Call{
-			Module: a.moduleName(m.Module), Method: m.Name, Error: fmt.Sprint(call.err), Remote: call.remote, Peer: call.peer,
+			Module: a.moduleName(m.Module), Method: m.Name, Error: a.config.Settings.HideText(fmt.Sprint(call.err)), Remote: call.remote, Peer: call.peer,
 		})
 	}
 	slices.Reverse(r.Calls)

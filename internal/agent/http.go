@@ -115,7 +115,7 @@ func (a *Agent) cause(err error) string {
 	if !a.config.Program.Description.TellCauses {
 		return ""
 	}
-	return a.locate(err).Error()
+	return a.locate(a.config.Settings.Hide(err)).Error()
 }
 
 // Fail marks the request as failed. Outside the runtime, it writes a plain 500.

@@ -62,7 +62,7 @@ func (a *Agent) open(ctx context.Context, module int, replica *host.Replica) err
 		return err
 	})
 	if err != nil {
-		return a.config.Settings.Hide(err)
+		return err
 	}
 	replica.Handlers = map[int]http.Handler{}
 	for i, r := range program.Routes {
@@ -75,7 +75,7 @@ func (a *Agent) open(ctx context.Context, module int, replica *host.Replica) err
 		})
 		if err != nil {
 			a.close(module, replica)
-			return a.config.Settings.Hide(err)
+			return err
 		}
 	}
 	return nil
@@ -94,7 +94,7 @@ func (a *Agent) close(module int, replica *host.Replica) {
 		return nil
 	})
 	if err != nil {
-		a.logger(a.versionState.Load(), module).Error("closing the module failed", "error", a.config.Settings.Hide(err))
+		a.logger(a.versionState.Load(), module).Error("closing the module failed", "error", err)
 	}
 }
 
@@ -201,7 +201,7 @@ func (t *backgroundRun) attemptUnderLease(ctx context.Context) (lapsed bool, err
 	} else {
 		err = job.Run(f, a.config.Store, t.e.version, t.Job, t.work)
 	}
-	return !a.lease.valid() || f.scope.lease.Err() != nil, a.config.Settings.Hide(err)
+	return !a.lease.valid() || f.scope.lease.Err() != nil, err
 }
 
 func (t *backgroundRun) work(ctx context.Context, holder uint64) error {

@@ -38,7 +38,7 @@ func (s *sweeper) sweep(ctx context.Context) error {
 	}
 	err := s.agent.session.Sweep(ctx, s.table)
 	if errors.Is(err, table.ErrBadRecord) {
-		cause, _, _ := strings.Cut(s.agent.config.Settings.Hide(err).Error(), "\n") // The log has a panic's stack.
+		cause, _, _ := strings.Cut(err.Error(), "\n") // The log has a panic's stack.
 		s.agent.notices.Raise(s.about, consequence+"; "+cause)
 		sleep.For(ctx, s.rest.Next())
 	}

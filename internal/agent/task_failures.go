@@ -37,7 +37,7 @@ func (f *taskFailures) note(t *queue.Task, err error) {
 		f.inARow++
 		if f.inARow >= failuresInARow && time.Since(f.reported) >= reportFailuresEvery {
 			f.reported = time.Now()
-			f.board.Record(f.subject, fmt.Sprintf("%d tasks failed in a row: %v", f.inARow, err))
+			f.board.Record(f.subject, fmt.Sprintf("several tasks failed in a row: %v", err))
 		}
 	}
 }

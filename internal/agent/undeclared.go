@@ -30,7 +30,8 @@ var errUndeclaredElsewhere = errors.New("placewell: a method in another process 
 func (s *scope) SawUndeclared(problem error) {
 	a := s.agent
 	s.request.failUndeclared(problem)
-	a.notices.Raise(notice.Subject{Kind: "undeclared_error"}, a.config.Settings.HideText(problem.Error()))
+	a.log().Error("an error's declaration is missing", "problem", problem)
+	a.notices.Raise(notice.Subject{Kind: "undeclared_error"}, problem.Error())
 	if a.config.Undeclared != nil {
 		a.config.Undeclared(problem)
 	}

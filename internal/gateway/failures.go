@@ -32,7 +32,7 @@ func (q *request) recordBreak(err error) {
 // recordStatus keeps the gateway's part of an error that the handler itself has answered with.
 func (q *request) recordStatus() {
 	var cause string
-	if text := strings.TrimSpace(string(q.reply.Body[:min(len(q.reply.Body), maxQuotedBody)])); text != "" && q.head.Joined("Content-Encoding") == "" {
+	if text := strings.TrimSpace(q.version.settings.HideStart(q.reply.Body, maxQuotedBody)); text != "" && q.head.Joined("Content-Encoding") == "" {
 		cause = "the handler answered: " + text
 	}
 	q.record(done, cause, "")

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/redact"
 	releases "github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/gateway/overload"
@@ -32,6 +33,7 @@ type version struct {
 	// tellsCauses is as in control.Program.
 	tellsCauses bool
 	headers     headerRoles
+	settings    *redact.Settings
 	// former holds the routes of the version that served when this one was added, if any did.
 	former *routeTable
 	// formerPatterns is set if some of those routes are gone, and says which are not.
@@ -71,6 +73,7 @@ func (g *Gateway) AddVersion(release *control.Release, router Router) error {
 		inHeader: []string{strconv.FormatUint(release.Version, 10)},
 		headers:  rolesOf(program), unrouted: map[string]*account{}, overlaps: program.Release >= releases.Current,
 	}
+	v.settings = redact.ParseSettings(release.Config)
 	for _, r := range program.Routes {
 		if err := v.addRoute(r); err != nil {
 			return fmt.Errorf("route %q of version %d: %w", r.Pattern, v.number, err)

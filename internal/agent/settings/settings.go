@@ -14,6 +14,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/placewell/placewell/internal/agent/decl"
+	"github.com/placewell/placewell/internal/base/redact"
 	"github.com/placewell/placewell/internal/base/textfile"
 )
 
@@ -22,9 +23,9 @@ const MaxSize = 1 << 20
 
 // Values holds the checked settings of each module.
 type Values struct {
+	*redact.Settings
 	modules  []*decl.Module
 	tables   [][]byte
-	secrets  []secret
 	spelling spelling
 }
 
@@ -47,7 +48,7 @@ func Parse(text []byte, modules []*decl.Module) (*Values, error) {
 		return nil, errors.New("settings: " + problem)
 	}
 
-	v := &Values{modules: modules, tables: make([][]byte, len(modules)), secrets: secretsOf(file)}
+	v := &Values{modules: modules, tables: make([][]byte, len(modules)), Settings: redact.SettingsOf(file)}
 	v.spelling = spellingOf(textfile.Decode(text))
 	v.spelling.markRounded(file)
 	var problems []error

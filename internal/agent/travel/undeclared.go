@@ -3,15 +3,13 @@ package travel
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"reflect"
 )
 
 // alarm stops errors.Is or errors.As from giving an answer that may be wrong. A program
-// can recover from the panic, so the problem is also logged and told to the witness.
+// can recover from the panic, so the problem is also told to the witness, which logs it.
 func (n node) alarm(problem string) {
 	err := errors.New("placewell: " + problem)
-	slog.Error("an error's declaration is missing", "problem", problem)
 	if n.tree.witness != nil {
 		n.tree.witness.SawUndeclared(err)
 	}

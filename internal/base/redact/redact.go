@@ -1,5 +1,8 @@
-// Package redact takes credentials out of text that is about to be shown or logged.
+// Package redact takes credentials, and the values of a program's settings, out of text that is about to be shown or logged.
 // It is the second line of defence: an error should not quote a secret to begin with.
+//
+// Call it where a text leaves for an operator or a client, and before the text is shortened. Do not call it where
+// an error is made, since a program's errors must reach the program unchanged.
 package redact
 
 import "regexp"

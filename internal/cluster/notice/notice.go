@@ -64,6 +64,8 @@ func (n Notice) CountsFailures() bool {
 type Board struct {
 	// Changed, if set, is called when List has changed. It must not block.
 	Changed func()
+	// Hide, if set, takes the secrets out of each text before that is shortened.
+	Hide func(text string) string
 
 	mu      sync.Mutex
 	notices map[Subject]Notice
@@ -76,13 +78,20 @@ func (b *Board) Raise(subject Subject, text string) {
 		if n.Since.IsZero() || n.Action() {
 			n.Since, n.Times = time.Now(), 0
 		}
-		n.Text = clip(text, MaxTextBytes)
+		n.Text = b.shown(text)
 	})
 }
 
 // Record says that an action was taken just now.
 func (b *Board) Record(subject Subject, text string) {
-	b.edit(subject, func(n *Notice) { n.Text, n.Since, n.Times = clip(text, MaxTextBytes), time.Now(), n.Times+1 })
+	b.edit(subject, func(n *Notice) { n.Text, n.Since, n.Times = b.shown(text), time.Now(), n.Times+1 })
+}
+
+func (b *Board) shown(text string) string {
+	if b.Hide != nil {
+		text = b.Hide(text)
+	}
+	return clip(text, MaxTextBytes)
 }
 
 // Clear ends a condition, if it was raised.

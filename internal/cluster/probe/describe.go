@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/redact"
 	"github.com/placewell/placewell/internal/cluster/control"
 )
 
@@ -31,7 +32,9 @@ func Describe(ctx context.Context, binary, config string) (declared control.Prog
 	cmd.ExtraFiles = []*os.File{answer}
 	cmd.WaitDelay = time.Second
 	if output, err := cmd.CombinedOutput(); err != nil {
-		return declared, fmt.Errorf("it does not start (%w): %s", err, strings.TrimPrefix(strings.TrimSpace(string(output)), "placewell: "))
+		settings, _ := os.ReadFile(config) // The binary cannot have quoted a file that cannot be read.
+		words := redact.ParseSettings(settings).HideText(strings.TrimSpace(string(output)))
+		return declared, fmt.Errorf("it does not start (%w): %s", err, strings.TrimPrefix(words, "placewell: "))
 	}
 	if err := json.NewDecoder(io.NewSectionReader(answer, 0, 1<<30)).Decode(&declared); err != nil {
 		return declared, fmt.Errorf("it exited without describing itself; does main call placewell.Main? (%w)", err)

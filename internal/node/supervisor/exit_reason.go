@@ -2,9 +2,11 @@ package supervisor
 
 import (
 	"bytes"
+	"io"
 	"slices"
 	"strings"
 
+	"github.com/placewell/placewell/internal/base/redact"
 	"github.com/placewell/placewell/internal/cluster/control"
 )
 
@@ -18,15 +20,23 @@ const (
 // exitReason watches a process's output for the line that best explains its
 // exit: the start of a Go crash report, or else the last line.
 type exitReason struct {
+	settings *redact.Settings
+	// line is as the process wrote it.
 	line    string
 	crashed bool
 	// report is the output from the start of the latest crash report.
 	report []byte
 }
 
+// watch returns the writer for the output of a process that has the given settings, which goes on to log.
+func (w *exitReason) watch(log io.Writer, settings *redact.Settings) io.Writer {
+	w.settings = settings
+	return io.MultiWriter(&crashFilter{to: log, settings: settings}, w)
+}
+
 func (w *exitReason) Write(p []byte) (int, error) {
 	for line := range bytes.Lines(p) {
-		crash := bytes.HasPrefix(line, []byte("panic: ")) || bytes.HasPrefix(line, []byte("fatal error: "))
+		crash := beginsCrashReport(line)
 		if crash {
 			w.report = w.report[:0]
 		}
@@ -34,12 +44,54 @@ func (w *exitReason) Write(p []byte) (int, error) {
 			w.report = append(w.report, line[:min(len(line), maxReportBytes-len(w.report))]...)
 		}
 		if line = bytes.TrimSpace(line); len(line) > 0 && (crash || !w.crashed) {
-			w.line, w.crashed = string(bytes.ToValidUTF8(line[:min(len(line), maxReasonBytes)], nil)), crash
+			w.line, w.crashed = string(line), crash
 		}
 	}
 	// Go writes a report a few words at a time, so its first line may have come in pieces.
 	if first, _, _ := bytes.Cut(w.report, []byte("\n")); w.crashed {
-		w.line = string(bytes.ToValidUTF8(bytes.TrimSpace(first[:min(len(first), maxReasonBytes)]), nil))
+		w.line = string(bytes.TrimSpace(first))
+	}
+	return len(p), nil
+}
+
+func beginsCrashReport(line []byte) bool {
+	return bytes.HasPrefix(line, []byte("panic: ")) || bytes.HasPrefix(line, []byte("fatal error: "))
+}
+
+// words returns the start of the line, as an operator may see it.
+func (w *exitReason) words() string {
+	return strings.ToValidUTF8(w.settings.HideStart([]byte(w.line), maxReasonBytes), "")
+}
+
+// A crashFilter hides the settings in the message of a crash report, which Go prints past any logger. The program's own lines pass unchanged.
+type crashFilter struct {
+	to       io.Writer
+	settings *redact.Settings
+	partial  []byte
+	// inMessage is set while the lines are those of such a message. Go indents all but the first.
+	inMessage bool
+	// inLine is set if the start of the present line has been passed on, for its length.
+	inLine bool
+}
+
+func (f *crashFilter) Write(p []byte) (int, error) {
+	for piece := range bytes.Lines(p) {
+		f.partial = append(f.partial, piece...)
+		ended := bytes.HasSuffix(piece, []byte("\n"))
+		if !ended && len(f.partial) < maxReportBytes {
+			break
+		}
+		line := f.partial
+		if !f.inLine {
+			f.inMessage = beginsCrashReport(line) || f.inMessage && line[0] == '\t'
+		}
+		if f.inMessage {
+			line = []byte(f.settings.HideText(string(line)))
+		}
+		f.partial, f.inLine = f.partial[:0], !ended
+		if _, err := f.to.Write(line); err != nil {
+			return 0, err
+		}
 	}
 	return len(p), nil
 }

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/placewell/placewell/internal/base/redact"
 	"github.com/placewell/placewell/internal/cluster/control"
 )
 
@@ -58,7 +59,7 @@ func TestACrashIsTracedToItsModule(t *testing.T) {
 		cmd := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
 		cmd.Env = append(os.Environ(), crashEnv+"="+how)
 		report, _ := cmd.CombinedOutput()
-		var w exitReason
+		w := exitReason{settings: redact.ParseSettings(nil)}
 		// The report's first words come in one write, and the rest in any pieces.
 		start := max(strings.Index(string(report), "panic: "), strings.Index(string(report), "fatal error: "), 0)
 		_, _ = w.Write(report[:start])
@@ -69,11 +70,29 @@ func TestACrashIsTracedToItsModule(t *testing.T) {
 		if how == "exit" {
 			want = control.NoModule
 		}
-		if got := w.blame(code, []int{0, 1}); got != want || w.line != words {
-			t.Errorf("%s was traced to %d, with the words %q:\n%s", how, got, w.line, report)
+		if got := w.blame(code, []int{0, 1}); got != want || w.words() != words {
+			t.Errorf("%s was traced to %d, with the words %q:\n%s", how, got, w.words(), report)
 		}
 		if got := w.blame(code, []int{2}); got != control.NoModule {
 			t.Errorf("%s was traced to %d, which the process did not run", how, got)
+		}
+	}
+}
+
+func TestACrashShowsNoSetting(t *testing.T) {
+	settings := redact.ParseSettings([]byte("[front]\nport = 17\nkey = '''the first half\nthe second half'''"))
+	const own, stack = "serving on port 17\n", "\ngoroutine 17 [running]:\nmain.f()\n\t/src/main.go:17\n"
+	for _, padding := range []int{0, maxReasonBytes - len("panic: the first")} {
+		var w exitReason
+		var log strings.Builder
+		output := w.watch(&log, settings)
+		_, _ = output.Write([]byte(own + "panic: "))
+		for piece := range slices.Chunk([]byte(strings.Repeat(".", padding)+"the first half\n\tthe second half\n"+stack), 5) {
+			_, _ = output.Write(piece)
+		}
+		message := "panic: " + strings.Repeat(".", padding) + "[value of front.key]"
+		if w.words() != message || log.String() != own+message+"\n\t[value of front.key]\n"+stack {
+			t.Errorf("its last words are %q, and its log is:\n%s", w.words(), &log)
 		}
 	}
 }

@@ -1,6 +1,7 @@
-package settings
+package redact
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/url"
 	"regexp"
@@ -8,7 +9,9 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/placewell/placewell/internal/base/redact"
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/placewell/placewell/internal/base/textfile"
 )
 
 const (
@@ -37,7 +40,14 @@ func noteValues(names map[string]string, name string, value any) {
 		spellings = []string{fmt.Sprint(v)}
 	case string:
 		quoted := strconv.Quote(v)
-		spellings = []string{v, strings.TrimSpace(v), quoted[1 : len(quoted)-1], url.QueryEscape(v)}
+		inJSON, _ := json.Marshal(v) // A string always encodes.
+		spellings = []string{v, strings.TrimSpace(v), quoted[1 : len(quoted)-1], string(inJSON[1 : len(inJSON)-1]), url.QueryEscape(v), url.PathEscape(v)}
+		// A crash report indents the lines of its message, and a report may keep only the first.
+		for line := range strings.Lines(v) {
+			if line = strings.TrimSpace(line); len(line) > longestByChance {
+				spellings = append(spellings, line)
+			}
+		}
 		if match := userInfo.FindStringSubmatch(v); match != nil {
 			decoded, _ := url.PathUnescape(match[1]) // if it is malformed, nothing can have decoded it
 			spellings = append(spellings, match[1], decoded)
@@ -52,11 +62,27 @@ func noteValues(names map[string]string, name string, value any) {
 	}
 }
 
-// A secret is one spelling of a setting's value.
-type secret struct{ spelling, setting string }
+// A secret is one spelling of a setting's value, and what is shown in its place.
+type secret struct{ spelling, shown string }
 
-// secretsOf returns those of a file, longest first.
-func secretsOf(file map[string]any) (secrets []secret) {
+// Settings hides the values of one version's settings. It is safe for concurrent use.
+type Settings struct {
+	// secrets lists the spellings by their first byte, longest first.
+	secrets [256][]secret
+	longest int
+}
+
+// ParseSettings is SettingsOf for the text of a file. One that is not valid has no values, since no process starts with it.
+func ParseSettings(text []byte) *Settings {
+	var file map[string]any
+	if toml.Unmarshal(textfile.Decode(text), &file) != nil {
+		return new(Settings)
+	}
+	return SettingsOf(file)
+}
+
+// SettingsOf returns the settings of a decoded TOML file, which has a table for each module.
+func SettingsOf(file map[string]any) *Settings {
 	names := map[string]string{}
 	for module, value := range file {
 		table, _ := value.(map[string]any)
@@ -64,11 +90,24 @@ func secretsOf(file map[string]any) (secrets []secret) {
 			noteValues(names, module+"."+key, value)
 		}
 	}
-	for spelling, setting := range names {
-		secrets = append(secrets, secret{spelling, setting})
+	s := new(Settings)
+	add := func(spelling, shown string) {
+		s.secrets[spelling[0]] = append(s.secrets[spelling[0]], secret{spelling, shown})
+		s.longest = max(s.longest, len(spelling))
 	}
-	slices.SortFunc(secrets, func(a, b secret) int { return len(b.spelling) - len(a.spelling) })
-	return secrets
+	replacements := map[string]bool{}
+	for spelling, setting := range names {
+		shown := "[value of " + setting + "]"
+		add(spelling, shown)
+		replacements[shown] = true
+	}
+	for shown := range replacements { // A text may be hidden twice, and a setting's name may hold a value.
+		add(shown, shown)
+	}
+	for _, secrets := range s.secrets {
+		slices.SortFunc(secrets, func(a, b secret) int { return len(b.spelling) - len(a.spelling) })
+	}
+	return s
 }
 
 // These find the rest of a word around a value. A part may also be a digit, or be joined by a dot.
@@ -94,27 +133,37 @@ func (s secret) at(text string, i int) bool {
 }
 
 // HideText returns a program's text without the values of its settings, or any credential.
-func (v *Values) HideText(text string) string {
+func (s *Settings) HideText(text string) string { return s.hideUpTo(text, len(text)) }
+
+// HideStart is HideText for about the first limit bytes of a text. A value that begins among those is hidden, wherever it ends.
+func (s *Settings) HideStart(text []byte, limit int) string {
+	return s.hideUpTo(string(text[:min(len(text), limit+s.longest+1)]), limit)
+}
+
+func (s *Settings) hideUpTo(text string, limit int) string {
 	var shown strings.Builder
-	for i := 0; i < len(text); {
-		if found := slices.IndexFunc(v.secrets, func(s secret) bool { return s.at(text, i) }); found >= 0 {
-			shown.WriteString("[value of " + v.secrets[found].setting + "]")
-			i += len(v.secrets[found].spelling)
+	for i := 0; i < min(len(text), limit); {
+		candidates := s.secrets[text[i]]
+		if found := slices.IndexFunc(candidates, func(c secret) bool { return c.at(text, i) }); found >= 0 {
+			shown.WriteString(candidates[found].shown)
+			i += len(candidates[found].spelling)
 		} else {
 			shown.WriteByte(text[i])
 			i++
 		}
 	}
-	return redact.Credentials(shown.String())
+	return Credentials(shown.String())
 }
 
 // Hide is HideText for an error, which may be nil. The result still matches what err does.
-func (v *Values) Hide(err error) error {
+func (s *Settings) Hide(err error) error {
 	if err == nil {
 		return nil
 	}
-	if text := v.HideText(err.Error()); text != err.Error() {
-		return hidden{err, text}
+	// Package fmt survives an Error method that panics.
+	text := fmt.Sprint(err)
+	if shown := s.HideText(text); shown != text {
+		return hidden{err, shown}
 	}
 	return err
 }
