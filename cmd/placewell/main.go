@@ -76,8 +76,8 @@ func version() string {
 // wrong arguments. Cobra's default for a group, such as "backup FILE", is to succeed.
 func explainArguments(parent *cobra.Command) {
 	for _, cmd := range parent.Commands() {
-		if cmd.HasSubCommands() {
-			explainArguments(cmd)
+		explainArguments(cmd)
+		if isGroup := cmd.HasSubCommands() && !cmd.Runnable(); isGroup {
 			cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 				return fmt.Errorf("%s needs one of its commands\n\n%s", cmd.Name(), cmd.UsageString())
 			}

@@ -28,6 +28,9 @@ func TestAnErasureLeavesNoValueInACopyOfItsTable(t *testing.T) {
 	r.says(erase(), "the field Phone", "placewell tables delete before")
 	r.says(r.try("tables", "delete", "contacts"), "contacts is no copy")
 	r.says(r.try("tables", "delete", "after"), "no table after")
+	if listed := r.ok("tables"); !strings.Contains(listed, "before: stored as") {
+		t.Errorf("the tables are %s", listed)
+	}
 	r.ok("tables", "delete", "before")
 	if exported, _ := r.run("export", "before"); strings.Contains(string(exported), "kept") {
 		t.Errorf("the deleted copy has %s", exported)
