@@ -83,7 +83,7 @@ func writeFile(root *os.Root, name string, content io.Reader, access access) err
 		return err
 	}
 	defer func() { _ = file.Cleanup() }() // The error that matters is the write's.
-	access.grant(file.File, access.fileMode())
+	access.grant(file.File)
 	for err == nil {
 		if _, err = io.CopyN(file, content, syncEvery); err == nil {
 			err = file.Sync()

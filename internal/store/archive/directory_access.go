@@ -5,7 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
-	"slices"
+	"sync"
 	"syscall"
 )
 
@@ -48,30 +48,33 @@ func (a access) makeFolders(root *os.Root, name string) error {
 	if err := a.makeFolders(root, path.Dir(name)); err != nil {
 		return err
 	}
-	if err := root.MkdirAll(name, a.mode.Perm()); err != nil {
+	if err := a.makeFolder(root, name); err != nil {
 		return err
 	}
-	folder, err := root.Open(name)
-	if err != nil {
-		return err
+	if a.user != 0 {
+		_ = root.Lchown(name, a.user, -1) // As in grant.
 	}
-	a.grant(folder, a.mode)
-	return folder.Close()
+	return nil
+}
+
+// umasking is held while the process's umask is changed.
+var umasking sync.Mutex
+
+// makeFolder gives a folder its mode as it makes it. A later chmod would clear the set-group-ID bit if the caller is outside the group.
+// A file that the process makes in the same moment gets no access for other users, and none for its group that it did not ask for.
+func (a access) makeFolder(root *os.Root, name string) error {
+	if a.mode&fs.ModeSetgid != 0 {
+		umasking.Lock()
+		defer umasking.Unlock()
+		defer syscall.Umask(syscall.Umask(0o007))
+	}
+	return root.MkdirAll(name, a.mode.Perm())
 }
 
 // grant reports no failure, since some file systems take modes and owners only from their mount's options.
-func (a access) grant(file *os.File, mode fs.FileMode) {
-	if info, err := file.Stat(); err == nil && info.Mode().Perm() != mode.Perm() && staysShared(info) {
-		_ = file.Chmod(mode)
-	}
+func (a access) grant(file *os.File) {
+	_ = file.Chmod(a.fileMode())
 	if a.user != 0 {
 		_ = file.Chown(a.user, -1)
 	}
-}
-
-// staysShared reports whether a chmod leaves the set-group-ID bit alone. It clears that unless the caller is root or in the file's group.
-func staysShared(info fs.FileInfo) bool {
-	groups, _ := os.Getgroups() // With none, the mode is left as it is.
-	return info.Mode()&fs.ModeSetgid == 0 || os.Geteuid() == 0 ||
-		slices.Contains(append(groups, os.Getegid()), int(info.Sys().(*syscall.Stat_t).Gid))
 }

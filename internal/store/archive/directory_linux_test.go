@@ -22,7 +22,7 @@ func TestAServerOutsideADirectorysGroupKeepsItShared(t *testing.T) {
 		must.Pass(t, root.Chown(".", server, operators))
 	}
 	must.Pass(t, root.Chmod(".", fs.ModeSetgid|0o770))
-	defer syscall.Umask(syscall.Umask(0o022))
+	defer syscall.Umask(syscall.Umask(0o077))
 
 	access, made := must.Have(accessTo(root))(t), make(chan error)
 	go func() {
@@ -40,7 +40,7 @@ func TestAServerOutsideADirectorysGroupKeepsItShared(t *testing.T) {
 		made <- access.makeFolders(root, "chain/log")
 	}()
 	must.Pass(t, <-made)
-	if mode := must.Have(root.Stat("chain"))(t).Mode(); mode&(fs.ModeSetgid|0o050) != fs.ModeSetgid|0o050 {
+	if mode := must.Have(root.Stat("chain"))(t).Mode(); mode != fs.ModeDir|fs.ModeSetgid|0o770 {
 		t.Errorf("the folder has the mode %v, which shuts the directory's group out", mode)
 	}
 }
