@@ -55,6 +55,8 @@ type Config struct {
 	Address, Dir string
 	// CacheBytes sizes the embedded engine's block cache. The default is 256 MiB.
 	CacheBytes int64
+	// KeepMark is as in replica.Config.
+	KeepMark bool
 
 	// Postgres is the connection string of the shard's database.
 	Postgres string
@@ -159,7 +161,7 @@ func open(config Config, listener *rpc.Server, relay *relay) (engine.Engine, err
 	}
 	return embedded.Open(embedded.Config{
 		Dir: config.Dir, Address: config.Address, Replicas: config.Replicas, CacheBytes: config.CacheBytes,
-		Dialer: config.Dialer, Server: listener, KeepLog: keptLog, Logger: config.Logger, Relay: relay.take,
+		Dialer: config.Dialer, Server: listener, KeepMark: config.KeepMark, KeepLog: keptLog, Logger: config.Logger, Relay: relay.take,
 	})
 }
 
