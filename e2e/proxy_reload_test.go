@@ -34,6 +34,9 @@ func heldGateways(t *testing.T) (gateways []string, arrived chan struct{}, relea
 		if r.URL.RawQuery != "" {
 			w.(http.Flusher).Flush()
 		}
+		if r.URL.RawQuery == "break" {
+			panic(http.ErrAbortHandler)
+		}
 	}))
 	release = sync.OnceFunc(func() { close(released) })
 	t.Cleanup(func() { release(); gateway.Close() })
@@ -87,7 +90,8 @@ func TestASecondHAProxyTakesOverWithoutBreakingARequest(t *testing.T) {
 	}
 }
 
-func TestAnNginxThatIsLeavingAnnouncesNoCloseWithAStream(t *testing.T) {
+// It says "close", after which some versions of Node's fetch ignore that the last chunk is missing. Every other client relies on that.
+func TestAnNginxThatIsLeavingEndsNoBrokenStreamCleanly(t *testing.T) {
 	t.Parallel()
 	gateways, arrived, release := heldGateways(t)
 	path, address := configure(t, "nginx.conf", gateways)
@@ -100,9 +104,10 @@ func TestAnNginxThatIsLeavingAnnouncesNoCloseWithAStream(t *testing.T) {
 			err = t.Context().Err()
 		}
 	}()
-	var wrong error
-	if saysClose(t, &http.Client{Transport: new(http.Transport)}, "http://"+address+"/hold?stream") {
-		wrong = errors.New("it says that it will close the connection")
+	response, err := (&http.Client{Transport: new(http.Transport)}).Get("http://" + address + "/hold?break")
+	must.Pass(t, err)
+	defer response.Body.Close()
+	if _, err := io.ReadAll(response.Body); response.StatusCode != http.StatusOK || !response.Close || !errors.Is(err, io.ErrUnexpectedEOF) {
+		t.Errorf("it got %s, was told of a close: %v, and the body ended with %v", response.Status, response.Close, err)
 	}
-	knownbug.Expect(t, "proxys-own-close-hides-broken-stream", wrong)
 }

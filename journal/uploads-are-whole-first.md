@@ -50,5 +50,5 @@ We expected to delete the reading and dropping of an unread upload. A streamed P
 
 ## Tests that were replaced
 
-Seven tests of the gateway, and four cases of the comparison with net/http, had a handler start under an unfinished POST. They now send PUT, and assert the same.
+Eight tests of the gateway, and four cases of the comparison with net/http, had a handler start under an unfinished POST. They now send PUT, and assert the same.
 `TestAGatewaysDeathInMidUploadRunsNothingTwice` had a stand-in that ran before its body was whole. It now has a real gateway, and is no longer an expected failure.
