@@ -91,6 +91,9 @@ func (o RouteOption) applyToTask(m *decl.Module, k *task.Kind) {
 	if r.KeyParam != "" {
 		m.Problemf("task %s: KeyParam is an option of a route", k.Name)
 	}
+	if r.RequiresKey {
+		m.Problemf("task %s: RequireKey is an option of a route", k.Name)
+	}
 }
 
 // Retries lets a task be attempted up to n more times, after an attempt that failed or was lost. Such an attempt may
