@@ -3,7 +3,6 @@ package supervisor
 import (
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -15,6 +14,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/processor"
+	"github.com/placewell/placewell/internal/base/redact"
 	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/route"
@@ -61,7 +61,7 @@ type process struct {
 
 // start runs the binary. The node opens its sockets, so that their addresses are
 // known, and connections to them queue, from the first instant.
-func (s *Supervisor) start(version func() control.Version, binary string, lock *os.File, library release.Number) (*process, error) {
+func (s *Supervisor) start(version func() control.Version, binary string, lock *os.File, library release.Number, settings *redact.Settings) (*process, error) {
 	p := &process{incarnation: rand.Uint64() | 1, drain: make(chan time.Duration, 1), vacated: make(chan error, 1)}
 	var inherited []*os.File
 	defer func() {
@@ -89,7 +89,7 @@ func (s *Supervisor) start(version func() control.Version, binary string, lock *
 		p.cmd.Env = append(p.cmd.Env, "TZ=UTC")
 	}
 	p.cmd.ExtraFiles = append(slices.Clip(inherited), lock) // LockFD
-	p.cmd.Stdout = io.MultiWriter(s.config.Logs.WriterOf(version), &p.exitReason)
+	p.cmd.Stdout = p.exitReason.watch(s.config.Logs.WriterOf(version), settings)
 	p.cmd.Stderr = p.cmd.Stdout
 	// Its own group keeps a terminal's Ctrl-C from it, so that the node can drain first.
 	p.cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
@@ -135,7 +135,7 @@ func (p *process) wait() error {
 	if p.exitReason.line == "" {
 		return fmt.Errorf("the process ended with %s", p.cmd.ProcessState)
 	}
-	return fmt.Errorf("the process ended with %s: %s", p.cmd.ProcessState, p.exitReason.line)
+	return fmt.Errorf("the process ended with %s: %s", p.cmd.ProcessState, p.exitReason.words())
 }
 
 func (p *process) status() control.ProcessStatus {

@@ -122,7 +122,7 @@ var (
 
 // runOnce runs a process until it gives up the slot, and returns why it exited, or nil if it was replaced.
 func (s *Supervisor) runOnce(sl *slot, version func() control.Version, binary string) error {
-	p, err := s.start(version, binary, sl.version.lock, sl.version.library)
+	p, err := s.start(version, binary, sl.version.lock, sl.version.library, sl.version.settings)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errCannotStart, err)
 	}

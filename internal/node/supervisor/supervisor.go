@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/base/redact"
 	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/blob"
@@ -101,8 +102,9 @@ type version struct {
 	// lock is given to its processes, unless it is nil.
 	lock *os.File
 
-	code   control.Code
-	orders control.VersionOrders
+	code     control.Code
+	settings *redact.Settings
+	orders   control.VersionOrders
 	// binary is the executable's path, once it is here.
 	binary  string
 	problem string
@@ -236,6 +238,7 @@ func (s *Supervisor) addVersion(orders control.VersionOrders) *version {
 		longestRequest: orders.Release.Program.LongestTimeout(),
 		library:        orders.Release.Program.Release,
 		code:           orders.Release.Program.Code,
+		settings:       redact.ParseSettings(orders.Release.Config),
 		lock:           s.config.Locks.of(&orders.Release.Program),
 		orders:         orders, slots: map[string]*slot{}, newSources: make(chan struct{}, 1), inTheWay: make(chan struct{}),
 	}
