@@ -39,7 +39,7 @@ func (g *Group) shutDown() error {
 	g.stop(errClosed)
 	g.mu.Unlock()
 	released := make(chan struct{})
-	go func() { g.users.Wait(); close(released) }()
+	go func() { g.users.Wait(); g.db.Drain(); close(released) }()
 	select {
 	case <-released:
 	case <-time.After(releaseLimit):

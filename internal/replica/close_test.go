@@ -2,11 +2,15 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/replica/statedb"
 )
 
 // The whole file takes 64 syncs, which on a busy disk is longer than a stop may take.
@@ -36,4 +40,28 @@ func TestAStopAbandonsTheLogFileThatIsBeingPrepared(t *testing.T) {
 	}
 	c.start(only)
 	c.expect(keys)
+}
+
+// A server accepts connections until its replica has closed, and a manager reads the state to screen each operator.
+func TestAReadBesideOrAfterCloseGetsAnError(t *testing.T) {
+	t.Parallel()
+	c := newGroup(t, 1, nil)
+	c.write(0, 1)
+	state, failed := c.members[0].State(), make(chan error)
+	read := func() error {
+		_, _, err := state.Get([]byte("key000000"))
+		return err
+	}
+	must.Pass(t, read())
+	go func() {
+		var err error
+		for err == nil {
+			err = read()
+		}
+		failed <- err
+	}()
+	c.stop(c.members[0])
+	if err := <-failed; !errors.Is(err, statedb.ErrClosed) {
+		t.Errorf("the read gave %v", err)
+	}
 }

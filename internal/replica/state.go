@@ -11,11 +11,11 @@ type Getter interface {
 	Get(key []byte) (value []byte, closer io.Closer, err error)
 }
 
-// State reads keys of the applied state. It must not be used after Close.
+// State reads keys of the applied state. After Close, a read gets an error.
 func (g *Group) State() Getter { return g.db }
 
-// Pin returns the applied state, for iterators. Release must be called once they are closed, and before
-// Close. Until then the replica cannot install a copy of the state.
+// Pin returns the applied state, for iterators. Release must be called once they are closed. Until
+// then the replica can neither install a copy of the state, nor close.
 func (g *Group) Pin() (state pebble.Reader, release func(), err error) {
 	if release, err = g.db.Pin(); err != nil {
 		return nil, nil, err

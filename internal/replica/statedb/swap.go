@@ -16,6 +16,9 @@ import (
 // Pebble cannot ingest another database's tables, since their keys have sequence numbers. So a
 // copy of files is installed by closing the database, and opening the copy in its place.
 
+// ErrClosed is the error of a read or a Pin that comes after Drain.
+var ErrClosed = errors.New("the replica's state is closed")
+
 // pins counts the users of the open database, so that it is not closed under them. Unlike an
 // RWMutex it lets a user pin twice, because a swap that only waits keeps nobody out.
 type pins struct {
@@ -23,7 +26,7 @@ type pins struct {
 	changed  sync.Cond
 	count    int
 	swapping bool
-	failure  error // of a swap, which has left no database open
+	failure  error // ErrClosed, or that of a swap which has left no database open
 }
 
 // Pin keeps the embedded database open and in place until release is called. Whoever may run beside
@@ -48,6 +51,17 @@ func (db *DB) unpin() {
 	defer p.mu.Unlock()
 	p.count--
 	p.changed.Broadcast()
+}
+
+// Drain refuses every later Pin, and waits until the earlier ones are released. Pebble panics at any use once it is closed.
+func (db *DB) Drain() {
+	p := &db.pins
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.failure = ErrClosed
+	for p.count > 0 {
+		p.changed.Wait()
+	}
 }
 
 // Pinned runs f while the database is pinned.
