@@ -220,7 +220,7 @@ func managerCommand() *cobra.Command {
 			return manager.Run(ctx, manager.Config{
 				Dir: m.Dir, Listener: m.listener, Address: m.address, Managers: group, Metrics: m.metrics,
 				Lease: *length, RollbackWindow: *window, Standby: *standby, HealAfter: *healAfter, Presence: agent,
-				Credential: credential, Dialer: dialer, Authority: authority, Former: former,
+				Credential: credential, Dialer: dialer, Authority: authority, Former: former, KeepMark: true,
 			})
 		})
 	})
@@ -276,7 +276,7 @@ func storeCommand() *cobra.Command {
 		return m.runReplica(cmd.Context(), shardDir, *replicas, dialer, func(ctx context.Context, group []string, agent *presence.Agent) error {
 			return store.Run(ctx, store.Config{
 				Dir: filepath.Join(m.Dir, shardDir), Listener: m.listener, Address: m.address, Replicas: group, Postgres: database,
-				PostgresNoFailover: *noFailover, CacheBytes: int64(*cache) * mib, Metrics: m.metrics,
+				PostgresNoFailover: *noFailover, CacheBytes: int64(*cache) * mib, KeepMark: true, Metrics: m.metrics,
 				Credential: credential, Dialer: dialer, Register: register, Announce: agent.Start, Vacate: agent.Vacate,
 			})
 		})
