@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/placewell/placewell/internal/base/diskspace"
 	"github.com/placewell/placewell/internal/base/must"
 )
 
@@ -25,7 +26,7 @@ func TestAGroupWhoseDisksAreAllFullMovesToLargerOnes(t *testing.T) {
 	c := newGroup(t, 3, nil)
 	c.write(0, 10)
 	for _, m := range c.members {
-		m.free.Store(spaceReserve / 2)
+		m.free.Store(diskspace.MaxReserve / 2)
 		c.awaitWaiting(m, ErrDiskFull.Error())
 	}
 	for i, old := range c.members {

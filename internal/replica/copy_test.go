@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/placewell/placewell/internal/base/diskspace"
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -203,7 +204,7 @@ func TestTheLogForAMemberThatGetsNowhereIsBounded(t *testing.T) {
 		},
 		"by the disk's room": func(c *copying) {
 			c.writeMore(longLog)
-			c.leader().free.Store(spaceReserve * 3 / 2)
+			c.leader().free.Store(diskspace.MaxReserve * 3 / 2)
 			c.awaitShortLog(c.leader())
 			c.leader().free.Store(diskSize)
 		},
@@ -212,7 +213,7 @@ func TestTheLogForAMemberThatGetsNowhereIsBounded(t *testing.T) {
 			c.crash(c.empty)
 			defer c.start(c.empty)
 			c.writeMore(longLog)
-			c.leader().free.Store(spaceReserve * 3 / 2)
+			c.leader().free.Store(diskspace.MaxReserve * 3 / 2)
 			c.awaitShortLog(c.leader())
 			// The copy costs room once the state has other files.
 			must.Pass(c, c.leader().db.Compact(c.ctx, []byte{0}, []byte{Reserved, Reserved}, false))
@@ -236,7 +237,7 @@ func TestTheLogForAMemberThatGetsNowhereIsBounded(t *testing.T) {
 func TestADiskThatIsShortOfRoomStillGivesACopy(t *testing.T) {
 	c := newCopying(t, 3)
 	source := c.leader()
-	source.free.Store(spaceReserve / 2)
+	source.free.Store(diskspace.MaxReserve / 2)
 	c.awaitWaiting(source, ErrDiskFull.Error())
 	source.dropUnwantedExports()
 	if diskUse(source.disk, "/replica/outgoing") == 0 {

@@ -7,18 +7,14 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/placewell/placewell/internal/base/diskspace"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/replica/consensus"
 	"github.com/placewell/placewell/internal/replica/statedb"
 	"github.com/placewell/placewell/internal/replica/wal"
 )
 
-const (
-	// A disk is nearly full with less than this free, or a tenth of a small one.
-	// What is left is for commands under way, and for compactions that free space.
-	spaceReserve = 256 << 20
-	housekeeping = 250 * time.Millisecond
-)
+const housekeeping = 250 * time.Millisecond
 
 func (g *Group) runLog() error {
 	for {
@@ -125,7 +121,7 @@ func (g *Group) freeBelow(reserves uint64) bool {
 	return g.fs.Waiting() || err == nil && usage.AvailBytes < reserves*reserveOf(usage)
 }
 
-func reserveOf(usage vfs.DiskUsage) uint64 { return min(spaceReserve, usage.TotalBytes/10) }
+func reserveOf(usage vfs.DiskUsage) uint64 { return diskspace.Reserve(usage.TotalBytes) }
 
 // runHousekeeping watches free space, and tells the operator of changes.
 func (g *Group) runHousekeeping() error {
