@@ -59,7 +59,9 @@ func TestAContinuousBackupRestoresATableTheStoreAndEverything(t *testing.T) {
 	contains(t, c.ok("export", "earlier"), `{"Count":2}`)
 
 	contains(t, c.fails("restore", "store", target, "--at", then), "--replace")
-	contains(t, c.fails("restore", "store", target, "--at", "2001-01-01T00:00:00Z", "--replace"), "does not have every shard")
+	contains(t, c.fails("restore", "store", target, "--at", "2001-01-01T00:00:00Z", "--replace"), "does not have every shard", "the oldest instant that can be restored is")
+	contains(t, c.ok("status"), "restores back to")
+	contains(t, c.ok("backup", "verify", target), "the store can be restored from")
 	c.ok("restore", "store", target, "--at", then, "--replace")
 	awaitCount("2")
 	contains(t, fmt.Sprint(increment(4)), "unknown")

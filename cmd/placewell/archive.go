@@ -79,7 +79,7 @@ func startBackupCommand() *cobra.Command {
 		}
 		store, err := o.store(ctx)
 		if err == nil {
-			err = store.RequireEmbedded(ctx, store.Map()) // A server of an earlier release could not read the label.
+			err = store.RequireEmbedded(ctx, store.Map()) // A server of the last release could not read the label.
 		}
 		if err != nil {
 			return err

@@ -50,8 +50,13 @@ func TestAShardMakesUpForWhatTheTargetLoses(t *testing.T) {
 			r.run(1)
 			was := a.progress(0)
 			must.Pass(t, os.Rename(filepath.Join(a.plan.Target.Location, was.Chain, folder), c.dir+"/lost"))
-			must.Eventually(t, "the shard has another base", func() bool { return a.progress(0).Base > was.Base })
-			wantValues(t, a.tablesAt(a.awaitShipped(), "rounds"), "1", roundKeys()...)
+			// If the audit finds the loss of the log first, the next base is in a chain that the shard then leaves.
+			var base kv.Instant
+			must.Eventually(t, "the shard has another base, and the log since", func() bool {
+				base = a.progress(0).Base
+				return base > was.Base && a.catalog().Restores(base)
+			})
+			wantValues(t, a.tablesAt(base, "rounds"), "1", roundKeys()...)
 		})
 	}
 }

@@ -13,12 +13,12 @@
 **Second fix.** The order was still wrong for a second after a clock was set forward. Now a leader that sees the time leap commits nothing for 3 s, and none goes by answers
 that are over 2.5 s old. That pause is its cost. `TestCommitsKeepTheirOrderWhenAShardsClocksAreSetForward` failed without it.
 
-**Still open.** The order can be wrong while a leader cannot reach the fastest clock, if it has not heard that since it began, or since that was set.
+**What the second fix left.** The order can be wrong while a leader cannot reach the fastest clock, if it has not heard that since it began, or since that was set.
 Take two histories in which shard A is an hour ahead and B cannot reach it. In one, a client writes to A and then to B, through different nodes. In the other, it writes to B and then to A.
 Both shards see the same messages at the same readings of their clocks, so they ship the same backup. To order them, a commit would have to wait for another shard, and one shard's loss would stop all.
 The managers or the target could pass the time on, but a shard may be cut off from those too, and must still serve. That narrows the case, and is the third fix.
 
-**Test.** `TestShardsDateCommitsByTheClockThatIsFurthestAhead`. `TestShardsThatAreCutApartOrderTheirCommits` is an expected failure.
+**Test.** `TestShardsDateCommitsByTheClockThatIsFurthestAhead`.
 
 **A rule that was weighed, and not built.** A model that reviewed this argument noted that every write comes from a node with a lease. The lease could carry the managers'
 time, and each write could carry that to its shard. On paper, that has three faults:
@@ -38,7 +38,10 @@ So with one of two shards stopped, a write to the other failed after 10 s (`Test
 A leader goes by that for any shard whose servers it has not heard for 2.5 s. A delay only makes such a time too low, so it changes nothing where the clocks agree.
 It costs about 10 bytes for each shard in each plan. `TestAShardThatIsCutOffFromAFasterClockHasItFromTheManagers` failed without it.
 
-**What that leaves.** The order can be wrong if the managers are cut off from one of the two shards as well, or for some seconds after a clock is set during the cut. A relayed time is also late by two messages.
+**What that left.** The order can be wrong if the managers are cut off from one of the two shards as well, or for some seconds after a clock is set during the cut. A relayed time is also late by two messages.
 To refuse writes in the double cut was not built. It would stop a healthy shard with true clocks whenever another is down and the managers' path to it is broken, and would still leave the other cases.
 
 The new tests passed 20 times under the race detector on busy cores.
+
+**Last fix.** The backup [gives up the instants whose order it cannot show](../backup-order.md). The pause and the relay are gone, with their tests.
+`TestShardsThatAreCutApartOrderTheirCommits`, `TestNoInstantIsOfferedAtWhichTheShardsOrderIsWrong` and `TestRandomFaultsOfClocksAndLinksReorderNoRestore` fail without the rule.

@@ -8,9 +8,14 @@
 **Cause.** That fix set each new folder's mode. Linux clears the bit when the caller of `chmod` is outside the folder's group, so everything below
 the folder got the servers' own group.
 
-**Fix.** Such a caller leaves a shared folder's mode as it was made.
+**First fix.** Such a caller leaves a shared folder's mode as it was made.
 
-**Cost.** Its umask then applies to those folders, as in v0.7.0. No tester has tried this fix.
+**What that left.** The server's umask then applied to those folders. A model tried that on real processes, with the servers and the operator as two users. With a umask of 077, every command of the operator
+failed with "permission denied". With 022 they worked, but the operator's two restores could not note that they had replaced the shard, and said nothing.
 
-**Test.** `TestAServerOutsideADirectorysGroupKeepsItShared`, which shows the bug only as root. Its first form passed without the fix, since it looked at
+**Fix.** A shared folder gets its mode as it is made, under a umask of 007, and is never changed afterwards. The same run then passed with 077, and all three restores left their notes.
+
+**Cost.** The umask is the process's, so another file that is made in the same microseconds gets 007 too. Folders that were made earlier keep their modes.
+
+**Test.** `TestAServerOutsideADirectorysGroupKeepsItShared`, which shows the bug only as root. It now uses a umask of 077, and failed with the first fix. Its first form passed without the fix, since it looked at
 the inner folder, which gets the bit again with the wrong group. Kept capabilities were a wrong guess at the reason.

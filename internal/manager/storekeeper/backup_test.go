@@ -32,3 +32,21 @@ func TestABackupIsAsOldAsItsLastRestorableInstant(t *testing.T) {
 		}
 	}
 }
+
+func TestABackupAgesWhileItsShardsOrderIsNotKnown(t *testing.T) {
+	t.Parallel()
+	now := time.Unix(1_800_000_000, 0)
+	ago := func(seconds time.Duration) kv.Instant { return kv.InstantOf(now.Add(-seconds * time.Second)) }
+	plan, shards := kv.BackupPlan{Given: ago(600)}, &kv.Map{Epoch: 1, Shards: [][]string{{"127.0.0.1:1"}, {"127.0.0.1:2"}}}
+	for second, want := range map[kv.Timescales]float64{"b.c": 1, "c": 30} {
+		topology := &kv.Topology{Map: shards}
+		for i, timescales := range []kv.Timescales{"a.b", second} {
+			p := kv.BackupProgress{Plan: plan.Given, Base: 1, Instant: ago(1), Agreed: kv.Agreement{At: ago(29), From: ago(29), Timescales: timescales}}
+			topology.Shards = append(topology.Shards, kv.Inspection{Settings: kv.Settings{Map: shards}, Members: shards.Shards[i], Backup: p})
+		}
+		h := judgeBackup(plan, topology, reach{plan.Given, ago(30), ago(30)}.advance(topology, now), now)
+		if h.AgeSeconds != want || strings.Contains(h.Problem, "order") != (want > 1) {
+			t.Errorf("with the timescales a.b and %s, the age is %v, and the problem %q", second, h.AgeSeconds, h.Problem)
+		}
+	}
+}

@@ -52,7 +52,7 @@ type Inspection struct {
 	// Lacking means that it does not own every slot that its map gives it.
 	Lacking bool
 	// Stopped means that it has gone back in time, and serves nothing until a new Generation begins.
-	// It has the name under which a server of v0.6.0 says that it has lost writes.
+	// Its encoded name is the one that v0.8.0 reads.
 	Stopped bool `cbor:"Unconfirmed,omitempty"`
 	// Rewound means that a recovery does not explain why it has stopped, so nobody may have accepted its loss.
 	Rewound bool `cbor:",omitempty"`
