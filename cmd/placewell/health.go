@@ -77,7 +77,13 @@ func adviseOn(managers []admin.Replica) string {
 	case every("leader", "follower", "catching up"):
 		return "all answer, and are electing one; if that lasts, check that they can reach one another"
 	}
-	return "nodes stop serving when their leases end; start the missing managers, or see `placewell recover --help`"
+	var missing []string
+	for _, r := range managers {
+		if r.State == "unreachable" || r.State == "empty" {
+			missing = append(missing, r.Address)
+		}
+	}
+	return "nodes stop serving when their leases end; " + admin.AdviseWithoutMajority(missing, len(managers))
 }
 
 func showReplicas(out io.Writer, s clusterStatus) {

@@ -34,7 +34,7 @@ func healingNotices(view heal.View, plan heal.Plan, before []notice.Notice) (not
 	}
 	for _, d := range plan.Down {
 		if d.For >= min(downAfter, d.Delay/2) {
-			raise("member_down", d.Address, fmt.Sprintf("this member of %s %s; %s", groupName(d.Group), faultOf(d, view.Servers[d.Address]), advise(d)))
+			raise("member_down", d.Address, fmt.Sprintf("this member of %s %s; %s", groupName(d.Group), faultOf(d, view.Servers[d.Address]), advise(d, view)))
 		}
 	}
 	for _, address := range plan.Unused {
@@ -100,12 +100,13 @@ func groupName(g heal.Group) string {
 	return g.Name
 }
 
-func advise(d heal.Down) string {
+func advise(d heal.Down, view heal.View) string {
 	switch {
 	case d.Group.Database:
 		return "start it again, or start another on the same database and run `placewell replace`"
 	case d.Obstacle == heal.NoMajority:
-		return "no spare can help a group that does not serve, so start it again, or see `placewell recover --help`"
+		missing := slices.DeleteFunc(d.Group.Addresses(), func(address string) bool { return address != d.Address && view.Servers[address].Up })
+		return "no spare can help a group that does not serve, so " + admin.AdviseWithoutMajority(missing, len(d.Group.Members))
 	case d.Obstacle == heal.Paused:
 		return "start it again or run `placewell replace`, since healing waits until every member is upgraded"
 	case d.Obstacle == heal.NoSpare:
