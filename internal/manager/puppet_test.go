@@ -150,7 +150,9 @@ func (p *puppet) follow(ctx context.Context, link finder.Link) error {
 				p.mu.Lock()
 				deaf = p.deaf
 				p.mu.Unlock()
-				if !deaf {
+				if deaf {
+					err = conn.Err() // No call may be under way, to show that the leader has gone.
+				} else {
 					err = step()
 				}
 			}
