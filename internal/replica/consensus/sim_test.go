@@ -81,7 +81,7 @@ func simulate(t *testing.T, run scenario, count uint64) {
 		if err != nil {
 			t.Error(err)
 		}
-		return err == nil
+		return err == nil || errors.Is(err, errTwoLeaders) // A mutant must go on to show that it loses a commit too.
 	})
 }
 
