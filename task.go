@@ -165,8 +165,10 @@ func BindCron[T any](c TaskContract[time.Time], schedule, zone string, run func(
 }
 
 // TaskID returns the ID of the task that ctx works for, in any module, or "". Every attempt at
-// one task has the same ID and no other task has it, so it suits an outside system's idempotency key.
-// A task that runs again, and sends the same task as before, gives that the same ID as before.
+// one task has the same ID, so it suits an outside system's idempotency key.
+//
+// Another task has that ID only if a later run of the same sender has sent an equal argument of the same kind, which
+// counts as the same task. So an argument that a task sends must name its work, such as the number of an instalment.
 func TaskID(ctx context.Context) string {
 	id, _ := agent.TaskAttempt(ctx)
 	return id

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -24,6 +25,7 @@ var (
 	sendFar    = placewell.Method[string, struct{}]("far.Send")
 	sendTwice  = placewell.Method[string, struct{}]("far.SendTwice")
 
+	instalments = state.NewTable[int]("instalments")
 	errRunAgain = errors.New("the attempt fails on purpose")
 )
 
@@ -148,6 +150,32 @@ func TestATaskThatRunsAgainGivesItsChildrenTheSameIDs(t *testing.T) {
 				must.Pass(t, p.RunTasks(placewell.DefaultTimeout))
 				expectIDs(t, seen.take(), 2*c.tasks, len(c.attempts))
 			})
+		})
+	}
+}
+
+// Nothing tells a retry that goes on from one that repeats its work, so equal arguments count as the same task.
+func TestARetryThatGoesOnMustNameEachTasksWork(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		argument func(instalment int) string
+		tasks    int
+	}{
+		"named":   {strconv.Itoa, 4},
+		"unnamed": {func(int) string { return "an instalment" }, 2},
+	} {
+		payOne := func(ctx context.Context) error {
+			paid, err := instalments.Update(ctx, "booking", func(n *int, _ bool) error { *n++; return nil })
+			return errors.Join(err, childTask.Send(ctx, c.argument(paid)))
+		}
+		payTwo := func(ctx context.Context) error {
+			return errors.Join(state.Atomically(ctx, payOne), state.Atomically(ctx, payOne))
+		}
+		t.Run(name, func(t *testing.T) {
+			var seen notebook
+			p := placewelltest.Start(t, placewelltest.Together, family(&seen, payTwo, payTwo))
+			must.Pass(t, errors.Join(parentTask.Send(p.Context(), ""), p.RunTasks(placewell.DefaultTimeout)))
+			expectIDs(t, seen.take(), c.tasks, 4/c.tasks)
 		})
 	}
 }

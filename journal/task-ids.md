@@ -38,6 +38,23 @@ The time at which a task is due is left out, since `After` and `At(time.Now().Ad
 ## What it cannot know
 
 - An argument with `time.Now()` in it is another argument, and so is one whose type a new version has converted. Converting back to hash it was rejected: a lossy conversion would make different tasks equal.
-- An attempt that skips the work that an earlier one did, and sends an equal argument for other work, makes the same calls as one that repeats it. The manual says that the argument must name the work.
+- A method whose process dies may or may not have committed, so its numbers stay taken. A model that tested this killed a method inside its transaction, and the task's second call then got number 1, where a later run gives 0.
+  A message before each commit would only narrow that window. A program that repeats a call after `ErrUnknown` has accepted that it may run twice.
 - A goroutine that outlives a remote call has no stream. Refusing its sends would lose the work of correct programs, so it draws random IDs, which are never shared.
 - A task that first ran under v0.8.0 gave random IDs, which nothing can repeat.
+
+## A retry that goes on where the last attempt stopped
+
+A model that tested this wrote a task that pays four equal instalments. Each is `Atomically { paid++; Send(refund) }`, and the first attempt fails after two. The retry sends the other two, and they get the IDs of the first two.
+With random IDs that program was right, and now its bank drops two refunds. That is the price of this rule.
+
+It cannot be told from a task that runs `Atomically { tries++; Send(refund) }` and then fails, whose retry means the same refund. Both make the same calls, and write the same values. One needs a new ID, and the other the old one.
+
+| Rule | It is wrong for |
+| --- | --- |
+| A retry gives new IDs, and only a restore repeats them | Every retry that repeats its sends, which is the plain use of `Retries` |
+| Count in the store the sends that commit beside a write, as the tester proposed | The second program. It also misses instalments whose progress is written after the `Send`, or in another database, and needs rows that last as long as the parent. |
+| Equal arguments from one sender are the same task | The first program, until its argument has the instalment's number |
+
+The last is kept, since it is the only one that a program can satisfy in every case, and it guesses nothing. So it is a contract: the argument names the work.
+The changelog gives it as a step of the upgrade, and `TestARetryThatGoesOnMustNameEachTasksWork` tests both sides of it.
