@@ -38,6 +38,10 @@ Bytes count as they arrive. Setting aside a declared length would let a client t
 Each file is a descriptor, so the same rule shares out a sixth of the connections' limit, and the files count against that limit. One file for all uploads would need no such rule, but
 would need an allocator and hole punching. Named files that are opened for each write would outlast a crash.
 
+On real processes, two nodes shared a disk of 1,500 MiB with three store servers and three managers. Forty uploads of 40 MiB from eight addresses took the free space from 1,385 MiB to 865.
+Meanwhile the store took writes, and a ninth address uploaded 8 MiB. Thirteen of the forty ran. Of the rest, 23 read their 503, and four found the connection closed. A node that was killed under an upload gave back
+its 200 MiB at once. One that was told to stop waited for an upload of 82 s, which ran once.
+
 ## What it costs
 
 - A POST over HTTP/1 cannot converse with its handler, and a handler cannot turn a large one away unread.
