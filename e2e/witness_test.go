@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"net/http"
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
@@ -11,12 +10,9 @@ import (
 func TestARestartedShardGoesOnWithoutASilentMachine(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Machines: 2})
-	serves := func() bool {
-		return send(fresh, http.MethodPost, c.Machines[0].Gateway+"/count/one").status == http.StatusOK
-	}
 	far := c.Machines[1]
 	restartWhile := func(silence func()) {
-		must.Eventually(t, "the shard serves", serves)
+		c.awaitWrite()
 		for _, m := range c.Shards[0] {
 			m.Kill()
 		}
@@ -24,7 +20,7 @@ func TestARestartedShardGoesOnWithoutASilentMachine(t *testing.T) {
 		for _, m := range c.Shards[0] {
 			must.Pass(t, m.Start())
 		}
-		must.Eventually(t, "the shard serves again", serves)
+		c.awaitWrite()
 	}
 	contains(t, c.fails("shard", "vouch"), "no shard is waiting")
 	restartWhile(far.Pause)

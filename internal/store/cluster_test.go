@@ -41,6 +41,9 @@ type cluster struct {
 	failsOver bool
 	// machinesSilent keeps the managers from giving any kv.Verdict.
 	machinesSilent atomic.Bool
+	// fence is the kv.Reminder.Fence that the managers have logged, and logFrozen keeps them from logging another.
+	fence     atomic.Pointer[kv.Mark]
+	logFrozen atomic.Bool
 	// generations counts those that the test has begun.
 	generations atomic.Uint64
 	// detours gives the address at which clients that are made from now on reach a server, in place of its own.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/shard"
 )
 
 var errDoubt = outcome.Refused("the shard has restarted, and waits for the managers to check that it lacks no write; see `placewell status`")
@@ -31,14 +32,17 @@ type doubts struct {
 	verdict *kv.Verdict
 }
 
-// raise asks the managers about an era. It must be repeated until that is settled.
-func (d *doubts) raise(era uint64) kv.Appeal {
+// raise asks the managers about the era of some rows, which the server read in a term or on PostgreSQL. It must be repeated until that is settled.
+func (d *doubts) raise(v *shard.View, term uint64) kv.Appeal {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.era != era {
-		d.own, d.era, d.since = kv.Doubt(rand.Uint64()|1), era, time.Now()
+	if d.era != v.Era() {
+		d.own, d.era, d.since = kv.Doubt(rand.Uint64()|1), v.Era(), time.Now()
 	}
-	d.raised = kv.Appeal{Doubt: d.own, Waited: time.Since(d.since)}
+	d.raised = kv.Appeal{Doubt: d.own, Waited: time.Since(d.since), Term: term}
+	if v.Unrecorded() {
+		d.raised.Unrecorded = v.Database()
+	}
 	return d.raised
 }
 

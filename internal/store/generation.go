@@ -35,7 +35,9 @@ func (s *server) viewRecords(ctx context.Context, requests []*kv.Request, read f
 		case !s.history.tenure.allows(leaseNeeded(v), 0):
 			refused = errUnleased
 		default:
-			read(v)
+			if refused = known.fenced(v); refused == nil {
+				read(v)
+			}
 		}
 	})
 	return cmp.Or(err, refused)

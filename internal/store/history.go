@@ -234,6 +234,10 @@ func (h *history) check(b *shard.Batch, known evidence) error {
 		h.database.Store(b.Database())
 		h.doubts.sure.Store(id != kv.Unnamed)
 	}
+	if err := known.fenced(b.View); err != nil {
+		h.roll = called
+		return err
+	}
 	h.waiting.Store(nil)
 	return nil
 }
@@ -244,12 +248,18 @@ func (s *server) afterFailedCheck(ctx context.Context, b *shard.Batch, jobs []*j
 		s.callRoll(ctx, b)
 		return jobs, true
 	}
+	if errors.Is(err, errUnrecorded) {
+		if err = refusal(s.recordStandbys(ctx)); err == nil {
+			return jobs, true
+		}
+	}
 	var appeal kv.Appeal
 	if errors.Is(err, errDoubt) {
-		appeal = s.history.doubts.raise(b.Era())
+		var term uint64
 		if group := s.forwarder.group; group != nil {
-			appeal.Term = group.Status().Term
+			term = group.Status().Term
 		}
+		appeal = s.history.doubts.raise(b.View, term)
 	}
 	s.borrowReminder(ctx, b.Settings(), appeal)
 	s.history.waiting.Store(&err)

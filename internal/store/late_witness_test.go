@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,7 +12,6 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/localpg"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -90,60 +90,59 @@ func TestALeaderThatRestartsBesideAServerThatRanOnNeedsNoVerdict(t *testing.T) {
 	}
 }
 
-// takeOverUnseen has a database take over from a server that nobody reaches. It is made before that server's last write.
-func (c *cluster) takeOverUnseen(original *localpg.Server, makeSuccessor func() *localpg.Server) {
-	servers := c.addRemindedShard(2, original.URL(original.Address))
-	seen := c.shownMark()
-	servers[1].stop()
-	successor := makeSuccessor()
-	c.confirmAndFallSilent()
-	servers[0].stop()
-	c.machinesSilent.Store(true)
-	servers[1].restartOn(successor)
-	c.remind(seen, servers[1])
-}
-
 func TestACopyDoesNotTakeOverFromAServerThatNobodyReaches(t *testing.T) {
 	t.Parallel()
 	original, c := startPostgres(t), newCluster(t)
-	c.takeOverUnseen(original, func() *localpg.Server { return copyOf(t, original) })
+	servers := c.addRemindedShard(2, original.URL(original.Address))
+	servers[1].stop()
+	seen, copied := c.shownMark(), copyOf(t, original)
+	c.loseZone(servers, original, func() *localpg.Server { return copied })
+	c.remind(seen, servers[1])
 	c.wantDoubt()
+}
+
+func (c *cluster) awaitSureServers() {
+	must.Eventually(c.t, "both servers have used the rows", func() bool {
+		roll := c.manager.CallRoll(c.t.Context(), c.shards.ID(0), c.shards.Shards[0])
+		return roll[0].Sure && roll[1].Sure
+	})
 }
 
 func TestServersThatRanOnProveARestartedDatabaseWithoutTheMachines(t *testing.T) {
 	t.Parallel()
 	database, c := startPostgres(t), newCluster(t)
 	c.addRemindedShard(2, database.URL(database.Address))
-	must.Eventually(t, "both servers have used the rows", func() bool {
-		roll := c.manager.CallRoll(t.Context(), c.shards.ID(0), c.shards.Shards[0])
-		return roll[0].Sure && roll[1].Sure
-	})
+	c.awaitSureServers()
 	c.machinesSilent.Store(true)
 	database.Crash()
 	must.Pass(t, database.Start())
 	c.awaitService()
 }
 
-// A zone's loss must need no operator, and a promoted standby does not show whether it was the synchronous one.
-func TestAnAsynchronousStandbyDoesNotTakeOverFromAServerThatNobodyReaches(t *testing.T) {
+// The managers have not logged the write, and whoever was told of it has died. So only the disks have it.
+func TestAWriteWithNoWitnessOutlastsARestartOnMostOfItsDisks(t *testing.T) {
 	t.Parallel()
-	primary, c := startPostgres(t), newCluster(t)
-	c.failsOver = true
-	startStandby(t, primary)
-	c.takeOverUnseen(primary, func() *localpg.Server {
-		other := startStandby(t, primary)
-		must.Pass(t, other.Await("SELECT pg_last_wal_receive_lsn() IS NOT NULL"))
-		promote(t, other)
-		return other
-	})
-	knownbug.Expect(t, "postgres-servers-serve-two-copies", c.readConfirmed())
-}
-
-func TestOldDisksDoNotServeOnceTheirOnlyWitnessHasDied(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t)
-	_, rewind := c.addCopiedShard()
-	c.confirmAndFallSilent()
-	rewind()
-	knownbug.Expect(t, "old-disks-lose-writes-unnoticed", c.readConfirmed())
+	for name, lose := range map[string]func(dir string) error{
+		"one is old":   func(dir string) error { return errors.Join(os.RemoveAll(dir), os.Rename(dir+".old", dir)) },
+		"one is empty": os.RemoveAll,
+	} {
+		for lost := range 3 {
+			t.Run(fmt.Sprint(name, " ", lost), func(t *testing.T) {
+				t.Parallel()
+				c := newCluster(t)
+				servers, _ := c.addCopiedShard()
+				seen := c.shownMark()
+				c.confirmAndFallSilent()
+				restartTogether(servers, func(dir string) error {
+					if dir != servers[lost].config.Dir {
+						return nil
+					}
+					return lose(dir)
+				})
+				c.remind(seen, servers...)
+				must.Pass(t, c.readConfirmed())
+				c.awaitService()
+			})
+		}
+	}
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -75,7 +76,7 @@ func (e evidence) ownFor(v *shard.View) kv.Mark {
 
 // commitsFor returns the commits from which some rows must descend.
 func (e evidence) commitsFor(v *shard.View) []kv.Mark {
-	commits := []kv.Mark{e.ownFor(v), e.Seen}
+	commits := []kv.Mark{e.ownFor(v), e.Seen, e.Fence}
 	if v.NeedsReminder(e.expected) {
 		commits = append(commits, e.told...)
 	}
@@ -124,6 +125,8 @@ func (h *history) remind(_ context.Context, reminder kv.Reminder) (standing kv.S
 	if reminder.Verdict == nil && reminder.Granted.Database == 0 { // The managers ignore the reply to either.
 		standing.Appeal = h.doubts.takeRaised()
 	}
+	waiting := h.waiting.Load()
+	standing.Fenced = waiting != nil && errors.Is(*waiting, errFenced)
 	if standing.Mark = h.latest(); h.fault() == nil {
 		standing.Bid = h.tenure.askManagers()
 	}

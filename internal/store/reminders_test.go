@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"path/filepath"
@@ -23,9 +24,13 @@ func (c *cluster) remind(seen kv.Mark, servers ...*server) {
 		ctx, cancel := context.WithCancel(c.t.Context())
 		address, reminder := s.config.Address, kv.Reminder{Seen: seen, Lasting: true}
 		send := func() bool {
+			reminder.Fence = *cmp.Or(c.fence.Load(), new(kv.Mark))
 			standing, err := c.manager.Remind(ctx, address, reminder)
+			if standing.Fenced && standing.After(reminder.Fence) && !c.logFrozen.Load() {
+				c.fence.Store(&standing.Mark)
+			}
 			reminder.Since = standing.Stopwatch
-			if verdict := reminder; err == nil && standing.Doubt != 0 && !c.machinesSilent.Load() {
+			if verdict := reminder; err == nil && standing.Doubt != 0 && standing.Unrecorded == 0 && !c.machinesSilent.Load() {
 				verdict.Verdict = &kv.Verdict{Doubt: standing.Doubt}
 				_, err = c.manager.Remind(ctx, address, verdict)
 			}

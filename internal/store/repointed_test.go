@@ -27,3 +27,22 @@ func TestAGenerationBeginsInTheDatabaseToWhichTheAddressNowLeads(t *testing.T) {
 		t.Errorf("the copy has %q", got.Value)
 	}
 }
+
+// The servers' open connections stay with the original, and each new one leads to the old rows.
+func TestOldRowsBehindAChangedNameLoseNoConfirmedWrite(t *testing.T) {
+	t.Parallel()
+	original, c := startPostgres(t), newCluster(t)
+	url, target := pointedAt(t, original)
+	c.addRemindedShard(2, url)
+	target.Store(copyOf(t, original))
+	c.confirmAndFallSilent()
+
+	must.Pass(t, original.Exec("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()"))
+	c.wantStopBeforeAbsence(c.store(), anyKey)
+	target.Store(original)
+	must.Eventually(t, "the servers have returned to the original", func() bool {
+		c.manager.Reconnect(t.Context(), new(kv.DiscoverTopology(c.shards, c.manager.Inspector(t.Context()))))
+		record, err := c.store().Get(t.Context(), anyKey)
+		return err == nil && string(record.Value) == "confirmed"
+	})
+}

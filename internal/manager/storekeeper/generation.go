@@ -56,6 +56,9 @@ func (k *Keeper) beginGeneration(ctx context.Context, topology *kv.Topology, ask
 	if outdated := topology.Outdated(); outdated != "" {
 		return next, errors.New(outdated)
 	}
+	if cluster := k.awaitedCluster(topology); cluster != "" {
+		return next, errors.New(cluster)
+	}
 	// Only a resume accepts the loss of every shard. Any other command must not pass for the operator's word on one.
 	if word := k.awaitedWord(topology); word != "" && asked.Cause != admin.Resumed {
 		return next, errors.New("first, " + word)
@@ -83,6 +86,7 @@ func (k *Keeper) beginGeneration(ctx context.Context, topology *kv.Topology, ask
 	if err != nil {
 		return next, err
 	}
+	k.vouch(topology)
 	for _, i := range shards {
 		k.progress.refresh(topology.Map.ID(i)) // The generation starts from whatever rows the shard has now.
 	}

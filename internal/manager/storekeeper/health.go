@@ -36,6 +36,9 @@ func (k *Keeper) health(topology *kv.Topology) (h admin.StoreHealth) {
 	state := k.leader.Rollouts()
 	h.Fault, h.Silence, h.Reading = topology.Fault(), topology.Silence(), inDispute(topology, state) || recalled(topology, state) != state
 	h.Fault = cmp.Or(h.Fault, k.awaitedWord(topology), k.awaitedWitnesses(topology))
+	if cluster := k.awaitedCluster(topology); cluster != "" && topology.Outdated() == "" {
+		h.Fault += "; but " + cluster
+	}
 	h.Stopped, h.Backup = topology.Stopped(), k.backupHealth(topology)
 	if k.restoring() && !allServe(topology) {
 		h.Fault, h.Restoring = restoringFault, true

@@ -2,7 +2,6 @@ package storekeeper
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -18,7 +17,6 @@ import (
 
 // The leader answers a server's kv.Doubt with its own mark of the shard, and with the commits that the machines were told of.
 // The mark covers all but about the last second, so a silent machine is waited for only as long as a lease lasts.
-// A stale mark covers nothing, and then the shard waits for the operator's word.
 
 const (
 	// answerWithin is how long the machines have to answer a leader that finds the shard's wait already over.
@@ -46,6 +44,8 @@ type inquiry struct {
 type inquiries struct {
 	mu   sync.Mutex
 	open map[kv.Doubt]*inquiry
+	// vouched has, as keys, each kv.Inspection.Database that is Unrecorded, and for which the operator has spoken.
+	vouched sync.Map
 }
 
 // answerDoubt sends a server its verdict, with a reminder, if there is one within this round.
@@ -83,7 +83,7 @@ func (k *Keeper) inquire(shard kv.ShardID, appeal kv.Appeal) *kv.Verdict {
 			}
 		}
 	}
-	if q.awaited != nil || k.progress.stale(shard) {
+	if q.awaited != nil || k.needsWord(shard, appeal.Unrecorded) {
 		return nil
 	}
 	return &kv.Verdict{Doubt: appeal.Doubt, Commits: append(told[shard].Commits, k.progress.seen(shard))}
@@ -115,47 +115,4 @@ func someOf(names []string) string {
 		return fmt.Sprintf("%s and %d more", strings.Join(names[:mostNamed], ", "), len(names)-mostNamed)
 	}
 	return strings.Join(names, ", ")
-}
-
-// unvouched lists the shards that serve nothing until the operator has spoken for their rows.
-func (k *Keeper) unvouched(topology *kv.Topology) (shards []int) {
-	for i, in := range topology.Shards {
-		if in.Doubtful && k.progress.stale(topology.Map.ID(i)) {
-			shards = append(shards, i)
-		}
-	}
-	return shards
-}
-
-// awaitedWord names the shards that wait for the operator, and the commands that end the wait, or returns "".
-func (k *Keeper) awaitedWord(topology *kv.Topology) string {
-	var names []string
-	for _, i := range k.unvouched(topology) {
-		names = append(names, topology.Name(i))
-	}
-	if names == nil {
-		return ""
-	}
-	return fmt.Sprintf("%s restarted, and the restored managers cannot tell whether writes were lost; "+
-		"if the disks are the latest, run `placewell shard vouch`; if they may be older, run `placewell shard resume --accept-data-loss`", someOf(names))
-}
-
-// vouch takes the operator's word for the shards that wait for it now, and reports whether there were any.
-// It does not cover a shard that is down, since nobody has seen the disks with which that will return.
-func (k *Keeper) vouch(topology *kv.Topology) bool {
-	shards := k.unvouched(topology)
-	for _, i := range shards {
-		k.progress.refresh(topology.Map.ID(i))
-	}
-	k.discovered.Ring() // The next leader must not ask again.
-	return shards != nil
-}
-
-// Vouch answers admin.OpVouch.
-func (k *Keeper) Vouch(ctx context.Context, none struct{}) (struct{}, error) {
-	topology, err := k.Discover(ctx)
-	if err == nil && !k.vouch(topology) {
-		err = errors.New("no shard is waiting for your word; see `placewell status`")
-	}
-	return none, err
 }

@@ -25,6 +25,12 @@ func (n *shardNotices) update(board *notice.Board, topology *kv.Topology) {
 		} else {
 			board.Clear(forwarding)
 		}
+		if nameless := subject("standby_has_no_name"); in.Nameless {
+			board.Raise(nameless, "its synchronous standby has no name of its own, so a failover needs `placewell shard vouch` "+
+				"unless every server of the shard runs on; give each PostgreSQL server a cluster_name of its own")
+		} else {
+			board.Clear(nameless)
+		}
 		if in.Answered() && in.Leader != n.leaders[i] {
 			if n.leaders[i] != "" {
 				board.Record(subject("shard_leader_changed"), fmt.Sprintf("its lead went from %s to %s", n.leaders[i], in.Leader))

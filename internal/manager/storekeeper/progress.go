@@ -23,6 +23,9 @@ type shardProgress struct {
 	Seen kv.Mark
 	// Lost means that it has lost writes, and has not served since.
 	Lost bool `cbor:",omitempty"`
+	// Fence is that of a kv.Reminder, and Postgres is where the shard last served.
+	Fence    kv.Mark     `cbor:",omitzero"`
+	Postgres postgresRun `cbor:",omitzero"`
 	// Stale means that the managers have gone back in time, and have not seen the shard serve since. Any number of commits may be later than Seen.
 	Stale bool `cbor:",omitempty"`
 	// Upgraded means that its rows have had kv.PreviousRowFormat.
@@ -65,16 +68,6 @@ func (p *progress) stale(shard kv.ShardID) bool {
 	return known.Stale || !present
 }
 
-// refresh takes a shard's present rows as its latest.
-func (p *progress) refresh(shard kv.ShardID) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if known, present := p.shards[shard]; present {
-		known.Stale = false
-		p.shards[shard] = known
-	}
-}
-
 // noteLosses takes a new topology. A shard that is silent may still lack what it was known to lack.
 // With wentBack, a shard of which nothing is known may be one that the managers have forgotten.
 func (p *progress) noteLosses(topology *kv.Topology, wentBack bool) {
@@ -89,23 +82,48 @@ func (p *progress) noteLosses(topology *kv.Topology, wentBack bool) {
 		known, remembered := p.shards[topology.Map.ID(i)]
 		known.Stale = known.Stale || wentBack && !remembered
 		known.Lost = known.Lost || in.Stopped || slices.Contains(damaged, i)
+		known.Postgres = known.Postgres.afterLoss(in)
 		known.Upgraded = known.Upgraded || in.Settings.Format >= kv.PreviousRowFormat
 		present[topology.Map.ID(i)] = known
 	}
 	p.shards = present
 }
 
-// confirm takes the mark of a shard that serves, and whose rows descend from the mark that was seen before.
-func (p *progress) confirm(shard kv.ShardID, mark kv.Mark) {
+// edit changes what is known of a shard, unless it has yet to be discovered.
+func (p *progress) edit(shard kv.ShardID, change func(*shardProgress)) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	known, present := p.shards[shard]
-	if !mark.After(known.Seen) {
-		mark = known.Seen
+	if known, present := p.shards[shard]; present {
+		change(&known)
+		p.shards[shard] = known
 	}
-	if present {
-		p.shards[shard] = shardProgress{Seen: mark, Upgraded: known.Upgraded}
-	}
+}
+
+// refresh takes a shard's present rows as its latest.
+func (p *progress) refresh(shard kv.ShardID) {
+	p.edit(shard, func(known *shardProgress) { known.Stale = false })
+}
+
+// confirm takes the account of a shard that serves, and whose rows descend from the mark that was seen before.
+func (p *progress) confirm(shard kv.ShardID, in kv.Inspection) {
+	p.edit(shard, func(known *shardProgress) {
+		if in.Mark.After(known.Seen) {
+			known.Seen = in.Mark
+		}
+		known.Lost, known.Stale, known.Postgres = false, false, postgresRun{}
+		if in.Cluster != 0 {
+			known.Postgres = postgresRun{in.Cluster, in.Start}
+		}
+	})
+}
+
+// fence takes the last commit of a server that is fenced.
+func (p *progress) fence(commit kv.Mark) {
+	p.edit(commit.Shard, func(known *shardProgress) {
+		if commit.After(known.Fence) {
+			known.Fence = commit
+		}
+	})
 }
 
 // adopt takes the marks that earlier managers had confirmed, where they are later than those of the present ones.
@@ -170,7 +188,11 @@ func (k *Keeper) changeProgress(change func()) {
 func (k *Keeper) logProgress(context.Context) error {
 	logged, err := progressKey.Get(k.leader.Log())
 	if known := k.progress.all(); err == nil && !maps.Equal(logged, known) {
-		err = k.leader.Commit(progressKey.Set(known))
+		write := progressKey.Set(known)
+		if !maps.EqualFunc(logged, known, func(a, b shardProgress) bool { return a.Fence == b.Fence }) {
+			write = write.Repair() // A shard may be waiting for it.
+		}
+		err = k.leader.Commit(write)
 	}
 	if errors.Is(err, replica.ErrDiskFull) {
 		return nil // The status shows a full disk, and the next look tries again.

@@ -73,7 +73,7 @@ func (k *Keeper) recallReminders(shards *kv.Map) {
 func (k *Keeper) reminderFor(shards *kv.Map, shard int) kv.Reminder {
 	reminder := kv.Reminder{Seen: k.progress.seen(shards.ID(shard)), Lasting: true}
 	logged, _ := progressKey.Get(k.leader.Log()) // logProgress reports an error.
-	reminder.Logged = logged[shards.ID(shard)].Seen
+	reminder.Logged, reminder.Fence = logged[shards.ID(shard)].Seen, logged[shards.ID(shard)].Fence
 	present := shards.Present()
 	at := slices.Index(present, shard)
 	others := slices.Concat(present[at+1:], present[:at])
@@ -94,6 +94,10 @@ func (k *Keeper) remind(address string, reminder kv.Reminder, umpire *kv.Umpire)
 	}
 	if k.progress.advance(standing.Mark) {
 		k.work.Ring()
+	}
+	if standing.Fenced {
+		k.progress.fence(standing.Mark)
+		k.discovered.Ring()
 	}
 	_ = umpire.Answer(ctx, address, standing.Bid, reminder) // The server bids again in the next round.
 	k.answerDoubt(ctx, address, standing.Appeal, reminder)

@@ -5,6 +5,7 @@
 //	progress.go     remembers how far each shard has come
 //	reminders.go    reminds the shards' servers of that
 //	inquiry.go      asks the machines whether a shard that has restarted lacks writes
+//	databases.go    lets older rows go on only in a new PostgreSQL cluster
 //	seals.go        keeps the catalog of schemas true to the records
 //	histories.go    keeps a copy of the tables' fields in the store
 //	backup.go       gives out the plan of the continuous backup

@@ -113,7 +113,8 @@ func (k *Keeper) watch(ctx context.Context) error {
 		if !topology.Map.Moving && topology.Map.Newer(in.Settings.Map.Epoch) {
 			want.Map = topology.Map
 		}
-		if in.Settings.Format < kv.RowFormat && k.allUpgraded(ctx, slices.Concat(topology.Map.Shards[i], in.Members)) {
+		// Rows of the new format may wait for a Fence, which every later leader must then log.
+		if in.Settings.Format < kv.RowFormat && k.leader.Upgraded() && k.allUpgraded(ctx, slices.Concat(topology.Map.Shards[i], in.Members)) {
 			want.Format = kv.RowFormat
 		}
 		if seen := k.progress.seen(topology.Map.ID(i)); seen.Clock != 0 && (seen.Clock != in.Mark.Clock || seen.After(in.Mark)) {
@@ -129,7 +130,7 @@ func (k *Keeper) watch(ctx context.Context) error {
 			in.Mark = kv.Mark{} // It has nothing to lose, and is set up again if it is emptied.
 		}
 		if in.Split == "" && !slices.Contains(damaged, i) {
-			k.changeProgress(func() { k.progress.confirm(topology.Map.ID(i), in.Mark) })
+			k.changeProgress(func() { k.progress.confirm(topology.Map.ID(i), in) })
 			k.progress.shown.Store(topology.Map.ID(i), asked)
 		}
 	}

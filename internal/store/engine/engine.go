@@ -114,10 +114,26 @@ type Reading struct {
 	Database uint64
 	// Era changes whenever the engine cannot prove that the rows descend from those that it gave before.
 	Era uint64
-	// Promoted means that the database ran as a standby in this era. Only a synchronous one may be promoted, and that has every commit.
-	Promoted bool
+	// Streamed means that the database ran as a standby in this era.
+	Streamed bool
+	// Cluster is PostgreSQL's system identifier, which a primary shares with its standbys and with copies of its files.
+	// It is 0 if no standby is ever promoted.
+	Cluster uint64
+	// Replication is set if MayRewind is.
+	Replication Replication
 	// Exact says that the shard and all its clients have this one clock, so it cannot be fast.
 	Exact bool
+}
+
+// Replication names the database servers that have a transaction once it has committed.
+type Replication struct {
+	// Timeline grows with each promotion, from 1.
+	Timeline uint64
+	// Primary is the name that the database's server has, or would have, as a standby.
+	Primary string
+	// Standbys has the names of the synchronous standbys, in order. Nameless means that there is another, which no name tells apart.
+	Standbys []string
+	Nameless bool
 }
 
 // OriginKey is a row that is written only once, so that an engine can tell if the rows have been put back from a copy.

@@ -23,6 +23,8 @@ type Reminder struct {
 	Seen Mark
 	// Logged is the Seen that would outlast the leading manager.
 	Logged Mark `cbor:",omitzero"`
+	// Fence is the last Standing.Mark that a fenced server gave, and that the managers have logged.
+	Fence Mark `cbor:",omitzero"`
 	// Others is the Seen of a few more shards. It is for managers that go back in time together with one of those.
 	Others []Mark `cbor:",omitempty"`
 	// Lasting means that every later leader of the managers sends reminders too, so the shard may wait for them.
@@ -42,7 +44,9 @@ type Standing struct {
 	// Mark is that of the server's own last commit.
 	Mark
 	Appeal
-	Bid Bid `cbor:",omitzero"`
+	// Fenced means that the database has dropped a synchronous standby, and the server confirms nothing until the managers have logged Mark.
+	Fenced bool `cbor:",omitempty"`
+	Bid    Bid  `cbor:",omitzero"`
 	// Stopwatch is the server's, for the next Reminder.
 	Stopwatch uint64
 }

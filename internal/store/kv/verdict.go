@@ -4,7 +4,7 @@ import "time"
 
 // Nothing in a shard proves that it has its latest rows once most of its servers have restarted, or its database has while
 // a server is silent. The server then raises a doubt, and serves nothing until the leading manager has asked the machines
-// which commits they were told of. That takes at most a lease, unless the managers have gone back in time too.
+// which commits they were told of. That takes at most a lease, unless the operator must speak for the rows.
 
 // A Doubt names one such wait of one server, at random. 0 is none.
 type Doubt uint64
@@ -16,6 +16,8 @@ type Appeal struct {
 	Waited time.Duration `cbor:",omitempty"`
 	// Term is that in which the server leads an embedded shard. A follower that has no doubt of its own gives the verdict itself.
 	Term uint64 `cbor:",omitempty"`
+	// Unrecorded is the Inspection.Database of rows that only the operator can vouch for; see Inspection.Unrecorded.
+	Unrecorded uint64 `cbor:",omitempty"`
 }
 
 // A Verdict ends a Doubt. The shard serves if its rows descend from the commits, and otherwise stops.

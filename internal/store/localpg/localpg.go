@@ -29,6 +29,8 @@ const startTimeout = time.Minute
 // Server is one server and its data.
 type Server struct {
 	Address string
+	// Name is the cluster_name of its next start. Each standby has its own, and any other server has none.
+	Name string
 
 	bin, dir, password string
 	owner              *syscall.Credential // PostgreSQL refuses to run as root
@@ -64,14 +66,21 @@ func New(settings ...string) (*Server, error) {
 
 // NewStandby starts a standby of s, and returns once s waits for it at each commit.
 func (s *Server) NewStandby() (*Server, error) {
-	standby := &Server{bin: s.bin, password: s.password}
-	return standby, standby.create(func() error {
-		return standby.run("pg_basebackup", "--dbname="+s.URL(s.Address), "--pgdata="+standby.data(),
-			"--write-recovery-conf", "--checkpoint=fast", "--no-sync")
-	}, func() error {
+	return s.newStandby("standby_"+strings.ToLower(rand.Text()), func() error {
 		return errors.Join(s.Set("synchronous_standby_names", "*"),
 			s.Await("SELECT count(*) = 1 FROM pg_stat_replication WHERE sync_state = 'sync' AND replay_lsn IS NOT NULL"))
 	})
+}
+
+// NewFollower starts a standby of s with the given name, which may be empty, and changes no setting of s.
+func (s *Server) NewFollower(name string) (*Server, error) { return s.newStandby(name) }
+
+func (s *Server) newStandby(name string, then ...func() error) (*Server, error) {
+	standby := &Server{bin: s.bin, password: s.password, Name: name}
+	return standby, standby.create(func() error {
+		return standby.run("pg_basebackup", "--dbname="+s.URL(s.Address), "--pgdata="+standby.data(),
+			"--write-recovery-conf", "--checkpoint=fast", "--no-sync")
+	}, then...)
 }
 
 // NewCopy starts a primary from a base backup of s.
@@ -80,6 +89,15 @@ func (s *Server) NewCopy() (*Server, error) {
 	return copied, copied.create(func() error {
 		return copied.run("pg_basebackup", "--dbname="+s.URL(s.Address), "--pgdata="+copied.data(), "--checkpoint=fast", "--no-sync")
 	})
+}
+
+// Load fills an empty server with a pg_dump of another's database.
+func (s *Server) Load(from *Server) error {
+	dump := filepath.Join(s.dir, "dump")
+	if err := s.run("pg_dump", "--dbname="+from.URL(from.Address), "--file="+dump); err != nil {
+		return err
+	}
+	return s.run("psql", "--dbname="+s.URL(s.Address), "--file="+dump, "--single-transaction", "--set=ON_ERROR_STOP=1")
 }
 
 // Promote makes a standby the primary, and returns a new standby of it.
@@ -157,7 +175,7 @@ func (s *Server) Start() error {
 	}
 	defer log.Close()
 	host, port, _ := strings.Cut(s.Address, ":")
-	cmd := s.command("postgres", "-h", host, "-p", port)
+	cmd := s.command("postgres", "-h", host, "-p", port, "-c", "cluster_name="+s.Name)
 	if s.pooler {
 		cmd = s.command("pgbouncer", poolerConfig)
 	}
@@ -171,6 +189,11 @@ func (s *Server) Start() error {
 		return fmt.Errorf("%w\n%s", err, text)
 	}
 	return nil
+}
+
+// StartAsPrimary starts a standby that is not running as a primary, with no promotion.
+func (s *Server) StartAsPrimary() error {
+	return errors.Join(os.Remove(filepath.Join(s.data(), "standby.signal")), s.Start())
 }
 
 // PID returns the id of the running server's first process.

@@ -20,6 +20,8 @@ type generation struct {
 	stopped bool
 	// reminded is set once the managers have promised to send a kv.Reminder to each server. It outlasts the generation.
 	reminded bool
+	// standbys is an encoded standbyRecord, or nil. It too outlasts the generation.
+	standbys []byte
 	// revision replaces that of each record which an earlier generation wrote with a TrimAfter.
 	revision uint64
 	// shards is how many the store had at the last loss that v0.6.0 recorded, or 0.
@@ -67,8 +69,8 @@ func (g *generation) parse(b []byte) error {
 	g.lineage, g.revision = in.Uint(), in.Uint()
 	g.losses.renumberedTo, g.losses.trimmedTo = in.Uint(), in.Uint()
 	stopped := in.Uint() != 0
-	var untold, unconfirmed, hasShards, hasGaps, hasNumber, hasBegan bool
-	in.Flags(&untold, &unconfirmed, &hasShards, &hasGaps, &hasNumber, &hasBegan, &g.reminded)
+	var untold, unconfirmed, hasShards, hasGaps, hasNumber, hasBegan, hasStandbys bool
+	in.Flags(&untold, &unconfirmed, &hasShards, &hasGaps, &hasNumber, &hasBegan, &g.reminded, &hasStandbys)
 	g.stopped = stopped || untold || unconfirmed
 	if hasShards {
 		g.shards = in.Int(kv.MaxShards)
@@ -84,6 +86,9 @@ func (g *generation) parse(b []byte) error {
 	if hasBegan {
 		g.began = kv.Instant(in.Uint())
 	}
+	if hasStandbys {
+		g.standbys = in.Bytes()
+	}
 	for in.More() {
 		in.Uint() // v0.6.0 listed the losses that the shard had heard of.
 	}
@@ -93,7 +98,7 @@ func (g *generation) parse(b []byte) error {
 func (b *Batch) saveGeneration() {
 	g := &b.generation
 	row := field.AppendUints(nil, g.lineage, g.revision, g.losses.renumberedTo, g.losses.trimmedTo, field.Flags(g.stopped))
-	row = field.AppendUints(row, field.Flags(false, false, g.shards != 0, len(g.losses.gaps) > 0, g.number != 0, g.began != 0, g.reminded))
+	row = field.AppendUints(row, field.Flags(false, false, g.shards != 0, len(g.losses.gaps) > 0, g.number != 0, g.began != 0, g.reminded, g.standbys != nil))
 	if g.shards != 0 {
 		row = field.AppendUints(row, uint64(g.shards))
 	}
@@ -108,6 +113,9 @@ func (b *Batch) saveGeneration() {
 	}
 	if g.began != 0 {
 		row = field.AppendUints(row, uint64(g.began))
+	}
+	if g.standbys != nil {
+		row = field.AppendBytes(row, g.standbys)
 	}
 	b.set(generationKey, row)
 }
@@ -148,7 +156,10 @@ func (b *Batch) Begin(next kv.Generation) (serves bool, _ error) {
 
 func (b *Batch) enter(next kv.Generation) {
 	b.counted = uncounted // The clock that paces the revisions may have gone back with the rows.
-	b.generation = generation{number: next.Number, began: next.Began, lineage: b.reading.Lineage, revision: b.nextID(), reminded: b.generation.reminded}
+	b.generation = generation{
+		number: next.Number, began: next.Began, lineage: b.reading.Lineage, revision: b.nextID(),
+		reminded: b.generation.reminded, standbys: b.generation.standbys,
+	}
 	// The generation voids a move's copy, so slots that were released may have long to wait for their grant.
 	b.settings.owned, b.settings.leaving = b.settings.owned.with(b.settings.leaving), kv.Span{}
 	b.settings.barred = b.settings.owned.without(next.Map.Spans(b.settings.index)...)

@@ -77,9 +77,6 @@ func (v *View) Database() uint64 { return v.reading.Database }
 // Era returns that of engine.Reading.
 func (v *View) Era() uint64 { return v.reading.Era }
 
-// Promoted returns that of engine.Reading.
-func (v *View) Promoted() bool { return v.reading.Promoted }
-
 // lacks reports whether the rows are known not to descend from a commit.
 func (v *View) lacks(commit kv.Mark) bool {
 	switch {

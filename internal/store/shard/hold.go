@@ -14,12 +14,13 @@ const sealKey = "m"
 func (v *View) Inspect() kv.Inspection {
 	s := &v.settings
 	if s.shards == nil {
-		return kv.Inspection{Empty: true}
+		return kv.Inspection{Empty: true, Cluster: v.reading.Cluster, Start: v.reading.Clock}
 	}
 	return kv.Inspection{
 		Settings: v.Settings(), Used: v.head.used, Held: s.held, Seal: v.row(sealKey), Restore: v.restoreMark(),
 		Stopped: v.Stopped(), Mark: v.shownMark(), Backup: ParseProgress(v.row(ProgressKey)),
 		Rewound: v.generation.stopped && !v.inNewLineage(), Database: v.reading.Database,
+		Cluster: v.reading.Cluster, Start: v.reading.Clock, Unrecorded: v.Unrecorded(), Nameless: v.reading.Replication.Nameless,
 		Keeps:   s.owned.with(s.leaving),
 		Lacking: len(spans(s.shards.Spans(s.index)).without(s.owned...)) > 0,
 	}

@@ -22,25 +22,20 @@ type followers struct {
 }
 
 // positions returns how far each standby is known to hold the primary's log, and whether one is ahead of its end.
-// A report has a connection's identity, how far its standby has flushed and replayed, and 1 if it is synchronous now.
-func (f *followers) positions(reports [][]int64, end int64) (held []int64, diverged bool) {
+func (f *followers) positions(reports []report, end int64) (held []int64, diverged bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	present := make(map[int64]int64, len(reports))
-	for _, report := range reports {
-		connection, flushed, replayed := report[0], report[1], report[2]
-		first, seen := f.flushedAtFirst[connection]
+	for _, r := range reports {
+		first, seen := f.flushedAtFirst[r.Connection]
 		if !seen {
-			first = max(flushed, replayed)
+			first = max(r.Flushed, r.Replayed)
 		}
-		switch present[connection] = first; {
-		case max(flushed, replayed) > end:
-			diverged = true
-		case report[3] == 0:
-		case replayed > first:
-			held = append(held, flushed)
-		default:
-			held = append(held, min(flushed, replayed))
+		present[r.Connection], diverged = first, diverged || max(r.Flushed, r.Replayed) > end
+		if r.Replayed > first {
+			held = append(held, r.Flushed)
+		} else {
+			held = append(held, min(r.Flushed, r.Replayed))
 		}
 	}
 	f.flushedAtFirst = present

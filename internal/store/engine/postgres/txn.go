@@ -27,7 +27,8 @@ const (
 	// database's id does when a copy takes its place. Neither does when the database starts from
 	// older files, or a standby that lagged is promoted.
 	readClock = `SELECT pg_postmaster_start_time(), clock_timestamp(), pg_relation_filenode('placewell_rows'), 'placewell_rows'::regclass::oid,
-		` + originWriter + `, (SELECT oid FROM pg_database WHERE datname = current_database()), pg_last_wal_receive_lsn() IS NOT NULL, ` + hasTripwire
+		` + originWriter + `, (SELECT oid FROM pg_database WHERE datname = current_database()), pg_last_wal_receive_lsn() IS NOT NULL,
+		('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint, (SELECT system_identifier FROM pg_control_system()), ` + hasTripwire
 	// sameOrigin fails unless the origin is still as readClock found it. An operator's restore does not take
 	// lockRows. But it replaces the head, so it has either ended once that is written, or waits for the commit.
 	sameOrigin = `SELECT 1 / (` + originWriter + ` = $1)::int`
@@ -110,9 +111,10 @@ func (t *txn) queueClock() {
 	t.unsent.Queue(readClock).QueryRow(func(row pgx.Row) error {
 		var started, now time.Time
 		var file, table, database uint32
-		var origin uint64
+		var origin, timeline uint64
+		var cluster int64
 		var streamed bool
-		err := row.Scan(&started, &now, &file, &table, &origin, &database, &streamed, &t.hasTripwire)
+		err := row.Scan(&started, &now, &file, &table, &origin, &database, &streamed, &timeline, &cluster, &t.hasTripwire)
 		if origin != 0 {
 			origin |= uint64(database) << 32
 		}
@@ -121,7 +123,10 @@ func (t *txn) queueClock() {
 			Clock: name, FormerClock: name ^ bits.Reverse64(uint64(file)), Time: now.Sub(started), Lineage: origin, MayRewind: true,
 			Database: name ^ bits.Reverse64(uint64(database)<<32|uint64(table)),
 		}
-		t.reading.Era, t.reading.Promoted = t.reading.Database, streamed && !t.engine.noFailover
+		t.reading.Era, t.reading.Streamed, t.reading.Replication = t.reading.Database, streamed, t.positions.replication(timeline)
+		if !t.engine.noFailover {
+			t.reading.Cluster = uint64(cluster)
+		}
 		if err == nil && !slices.Contains([]uint64{0, t.reading.Database}, t.engine.database.Swap(t.reading.Database)) {
 			t.engine.Reconnect()
 		}
