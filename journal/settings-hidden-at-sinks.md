@@ -22,6 +22,9 @@ Errors now stay as the program made them, and each way out hides what passes thr
 
 A text may pass two of these, so hiding a hidden text changes nothing.
 
+A model that tested this found three more leaks, which are fixed: the keys of a map, which can be API keys; a panic that follows half a line of the program's; and an error inside a list or a `LogValuer`.
+Only the declared types tell a map's keys from a struct's fields, so hiding takes the program's list of settings. Going by a key's length would have hidden the word "timeout" in every error.
+
 ## What we did not do
 
 **Hide everything in the node, as it reads a process's output.** That is one place, and would cover older builds. But every value of the file counts, numbers included, so

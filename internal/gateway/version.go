@@ -73,7 +73,7 @@ func (g *Gateway) AddVersion(release *control.Release, router Router) error {
 		inHeader: []string{strconv.FormatUint(release.Version, 10)},
 		headers:  rolesOf(program), unrouted: map[string]*account{}, overlaps: program.Release >= releases.Current,
 	}
-	v.settings = redact.ParseSettings(release.Config)
+	v.settings = redact.ParseSettings(release.Config, program.Settings...)
 	for _, r := range program.Routes {
 		if err := v.addRoute(r); err != nil {
 			return fmt.Errorf("route %q of version %d: %w", r.Pattern, v.number, err)

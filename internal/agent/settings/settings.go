@@ -48,7 +48,7 @@ func Parse(text []byte, modules []*decl.Module) (*Values, error) {
 		return nil, errors.New("settings: " + problem)
 	}
 
-	v := &Values{modules: modules, tables: make([][]byte, len(modules)), Settings: redact.SettingsOf(file)}
+	v := &Values{modules: modules, tables: make([][]byte, len(modules)), Settings: redact.SettingsOf(file, Names(modules)...)}
 	v.spelling = spellingOf(textfile.Decode(text))
 	v.spelling.markRounded(file)
 	var problems []error

@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// Handler returns a handler that hides the settings in every attribute that is an error, and passes the rest on unchanged.
+// Handler returns a handler that hides the settings in every attribute that is an error or a list of them, and passes the rest on unchanged.
 // A version or a request's ID may equal a setting by chance, and a program may log a setting because it wants to.
 func (s *Settings) Handler(next slog.Handler) slog.Handler { return handler{next, s} }
 
@@ -41,19 +41,23 @@ func (h handler) hideAll(attrs []slog.Attr) []slog.Attr {
 }
 
 func (h handler) hide(attr slog.Attr) slog.Attr {
-	switch attr.Value.Kind() {
-	case slog.KindGroup:
-		attr.Value = slog.GroupValue(h.hideAll(attr.Value.Group())...)
-	case slog.KindAny, slog.KindLogValuer:
-		if err, isError := attr.Value.Any().(error); isError {
-			attr.Value = h.valueOf(err)
-		}
+	if kind := attr.Value.Kind(); kind != slog.KindAny && kind != slog.KindLogValuer && kind != slog.KindGroup {
+		return attr
+	}
+	switch value := attr.Value.Any().(type) {
+	case error, []error:
+		attr.Value = h.valueOf(value)
+	case []slog.Attr:
+		attr.Value = slog.GroupValue(h.hideAll(value)...)
+	case slog.LogValuer:
+		attr.Value = attr.Value.Resolve()
+		return h.hide(attr)
 	}
 	return attr
 }
 
-// valueOf keeps an error as it is only if no way of printing it shows a setting. A handler may use its Error method, or %+v, which can say more.
-func (h handler) valueOf(err error) slog.Value {
+// valueOf keeps an error, or a list of them, as it is only if no way of printing it shows a setting. A handler may use its Error method, or %+v, which can say more.
+func (h handler) valueOf(err any) slog.Value {
 	value, text := slog.AnyValue(err), fmt.Sprint(err)
 	if all := fmt.Sprintf("%s %+v", text, value.Resolve().Any()); h.settings.HideText(all) == all {
 		return value

@@ -21,21 +21,63 @@ const (
 	longestByChance = 6
 )
 
+const replacementStart = "[value of "
+
+var replacement = regexp.MustCompile(`^\[value of [\pL\d_.*-]+\]`)
+
 // userInfo finds the password in "user:password@host", with or without a scheme before it.
 var userInfo = regexp.MustCompile(`^(?:\w+://)?[^:/@\s]*:(\S+)@`)
 
-// noteValues records each way in which an error may spell the values under one setting.
-func noteValues(names map[string]string, name string, value any) {
-	var spellings []string
+// A collector finds the secrets of a file.
+type collector struct {
+	// declared has the path of each of the program's settings in lower case, and those of the tables around it. It is true for the former.
+	declared map[string]bool
+	// settings has the setting of each spelling.
+	settings map[string]string
+}
+
+// walk notes all that lies under a path. The keys of a map are data like its values, and may be secrets such as API keys.
+// A setting is named by no more than its module and its first field, or by * in place of a key.
+func (c collector) walk(path, setting string, value any) {
 	switch v := value.(type) {
 	case map[string]any:
-		for _, each := range v {
-			noteValues(names, name, each)
+		_, isMap := c.declared[path+".*"]
+		isOpaque := c.declared[path] // Its type is an interface, or recursive.
+		for key, each := range v {
+			inner := path + "." + strings.ToLower(key)
+			switch {
+			case isOpaque:
+				inner = path
+			case isMap:
+				inner = path + ".*"
+			}
+			_, isDeclared := c.declared[inner]
+			isData, name := isMap || isOpaque, setting
+			switch {
+			case strings.Contains(setting, "."):
+			case isDeclared && !isData:
+				name += "." + key
+			default:
+				name += ".*"
+			}
+			if isData {
+				c.note(name, key)
+			}
+			c.walk(inner, name, each)
 		}
 	case []any:
 		for _, each := range v {
-			noteValues(names, name, each)
+			c.walk(path, setting, each)
 		}
+	default:
+		c.note(setting, value)
+	}
+}
+
+// note records each way in which an error may spell a value.
+func (c collector) note(name string, value any) {
+	var spellings []string
+	switch v := value.(type) {
 	case int64, float64:
 		spellings = []string{fmt.Sprint(v)}
 	case string:
@@ -56,8 +98,8 @@ func noteValues(names map[string]string, name string, value any) {
 		}
 	}
 	for _, spelling := range spellings {
-		if spelling != "" && (names[spelling] == "" || name < names[spelling]) {
-			names[spelling] = name
+		if spelling != "" && (c.settings[spelling] == "" || name < c.settings[spelling]) {
+			c.settings[spelling] = name
 		}
 	}
 }
@@ -73,36 +115,34 @@ type Settings struct {
 }
 
 // ParseSettings is SettingsOf for the text of a file. One that is not valid has no values, since no process starts with it.
-func ParseSettings(text []byte) *Settings {
+func ParseSettings(text []byte, declared ...string) *Settings {
 	var file map[string]any
 	if toml.Unmarshal(textfile.Decode(text), &file) != nil {
 		return new(Settings)
 	}
-	return SettingsOf(file)
+	return SettingsOf(file, declared...)
 }
 
-// SettingsOf returns the settings of a decoded TOML file, which has a table for each module.
-func SettingsOf(file map[string]any) *Settings {
-	names := map[string]string{}
-	for module, value := range file {
-		table, _ := value.(map[string]any)
-		for key, value := range table {
-			noteValues(names, module+"."+key, value)
+// SettingsOf returns the settings of a decoded TOML file, which has a table for each module. Declared
+// is control.Program.Settings. Without that, the keys of maps are not known to be data, and no setting is named.
+func SettingsOf(file map[string]any, declared ...string) *Settings {
+	c := collector{declared: map[string]bool{}, settings: map[string]string{}}
+	for _, path := range declared {
+		path = strings.ToLower(path)
+		for i := range len(path) {
+			if path[i] == '.' {
+				c.declared[path[:i]] = false
+			}
 		}
+		c.declared[path] = true
+	}
+	for module, value := range file {
+		c.walk(strings.ToLower(module), module, value)
 	}
 	s := new(Settings)
-	add := func(spelling, shown string) {
-		s.secrets[spelling[0]] = append(s.secrets[spelling[0]], secret{spelling, shown})
+	for spelling, setting := range c.settings {
+		s.secrets[spelling[0]] = append(s.secrets[spelling[0]], secret{spelling, replacementStart + setting + "]"})
 		s.longest = max(s.longest, len(spelling))
-	}
-	replacements := map[string]bool{}
-	for spelling, setting := range names {
-		shown := "[value of " + setting + "]"
-		add(spelling, shown)
-		replacements[shown] = true
-	}
-	for shown := range replacements { // A text may be hidden twice, and a setting's name may hold a value.
-		add(shown, shown)
 	}
 	for _, secrets := range s.secrets {
 		slices.SortFunc(secrets, func(a, b secret) int { return len(b.spelling) - len(a.spelling) })
@@ -144,7 +184,10 @@ func (s *Settings) hideUpTo(text string, limit int) string {
 	var shown strings.Builder
 	for i := 0; i < min(len(text), limit); {
 		candidates := s.secrets[text[i]]
-		if found := slices.IndexFunc(candidates, func(c secret) bool { return c.at(text, i) }); found >= 0 {
+		if size := replacementAt(text[i:]); size > 0 {
+			shown.WriteString(text[i : i+size])
+			i += size
+		} else if found := slices.IndexFunc(candidates, func(c secret) bool { return c.at(text, i) }); found >= 0 {
 			shown.WriteString(candidates[found].shown)
 			i += len(candidates[found].spelling)
 		} else {
@@ -153,6 +196,14 @@ func (s *Settings) hideUpTo(text string, limit int) string {
 		}
 	}
 	return Credentials(shown.String())
+}
+
+// replacementAt returns the size of the replacement with which text begins, or 0. A text may be hidden twice, and a setting's name may hold a value.
+func replacementAt(text string) int {
+	if !strings.HasPrefix(text, replacementStart) {
+		return 0
+	}
+	return len(replacement.FindString(text))
 }
 
 // Hide is HideText for an error, which may be nil. The result still matches what err does.

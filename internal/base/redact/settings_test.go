@@ -11,7 +11,31 @@ import (
 )
 
 func settingsWith(values map[string]any) *Settings {
-	return SettingsOf(map[string]any{"front": values})
+	var declared []string
+	for name := range values {
+		declared = append(declared, "front."+name)
+	}
+	return SettingsOf(map[string]any{"front": values}, declared...)
+}
+
+func TestTheKeysOfAMapAreHiddenAndTheNamesOfFieldsAreNot(t *testing.T) {
+	const file = `
+		api = {sk_live_1 = "acme-one"}
+		[front]
+		Keys = {sk_live_2 = {owner = "acme-two"}}
+		database = {timeout = "five seconds"}
+		extra = {outer = {sk_live_3 = true}}
+		mistyped = "acme-three"`
+	settings := ParseSettings([]byte(file), "api.*", "front.keys.*.owner", "front.database.timeout", "front.extra")
+	for text, want := range map[string]string{
+		"sk_live_1": "[value of api.*]", "acme-one": "[value of api.*]", "sk_live_2": "[value of front.Keys]", "acme-two": "[value of front.Keys]",
+		"sk_live_3": "[value of front.extra]", "five seconds": "[value of front.database]", "acme-three": "[value of front.*]",
+		"owner timeout mistyped": "owner timeout mistyped",
+	} {
+		if got := settings.HideText(text); got != want {
+			t.Errorf("%s reads %s, want %s", text, got, want)
+		}
+	}
 }
 
 func TestAPartOfAPasswordIsHidden(t *testing.T) {
@@ -44,14 +68,19 @@ func (verboseError) Format(f fmt.State, _ rune) {
 	fmt.Fprint(f, "cannot connect", map[bool]string{true: " with hunter22"}[f.Flag('+')])
 }
 
+type inGroup struct{ cause error }
+
+func (g inGroup) LogValue() slog.Value { return slog.GroupValue(slog.Any("j", g.cause)) }
+
 func TestALogHidesSettingsInErrorsAndEditsNothingElse(t *testing.T) {
 	var out strings.Builder
 	settings := settingsWith(map[string]any{"password": "hunter22", "workers": int64(3)})
 	log := slog.New(settings.Handler(slog.NewTextHandler(&out, nil)))
 	err := errors.New("bad hunter22")
-	log.With("a", err).WithGroup("g").Info("3 workers", "version", 3, "id", "3", "b", err, slog.Group("h", "c", err), "d", verboseError{}, "e", (*url.Error)(nil))
+	log.With("a", err).WithGroup("g").Info("3 workers", "version", 3, "id", "3", "b", err, slog.Group("h", "c", err), "d", verboseError{}, "e", (*url.Error)(nil),
+		"f", []error{err}, "i", inGroup{err})
 	const hidden = `"bad [value of front.password]"`
-	if want := `msg="3 workers" a=` + hidden + ` g.version=3 g.id=3 g.b=` + hidden + ` g.h.c=` + hidden + ` g.d="cannot connect" g.e=<nil>` + "\n"; !strings.HasSuffix(out.String(), want) {
+	if want := `msg="3 workers" a=` + hidden + ` g.version=3 g.id=3 g.b=` + hidden + ` g.h.c=` + hidden + ` g.d="cannot connect" g.e=<nil> g.f="[bad [value of front.password]]" g.i.j=` + hidden + "\n"; !strings.HasSuffix(out.String(), want) {
 		t.Errorf("it logged %s", &out)
 	}
 }

@@ -36,7 +36,7 @@ func (w *exitReason) watch(log io.Writer, settings *redact.Settings) io.Writer {
 
 func (w *exitReason) Write(p []byte) (int, error) {
 	for line := range bytes.Lines(p) {
-		crash := beginsCrashReport(line)
+		crash := bytes.HasPrefix(line, []byte("panic: ")) || bytes.HasPrefix(line, []byte("fatal error: "))
 		if crash {
 			w.report = w.report[:0]
 		}
@@ -54,8 +54,12 @@ func (w *exitReason) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-func beginsCrashReport(line []byte) bool {
-	return bytes.HasPrefix(line, []byte("panic: ")) || bytes.HasPrefix(line, []byte("fatal error: "))
+// crashReportIn returns where a crash report may begin in a line, or -1. One follows whatever the program had printed last, even half a line.
+func crashReportIn(line []byte) int {
+	if start := bytes.Index(line, []byte("panic: ")); start >= 0 {
+		return start
+	}
+	return bytes.Index(line, []byte("fatal error: "))
 }
 
 // words returns the start of the line, as an operator may see it.
@@ -63,7 +67,7 @@ func (w *exitReason) words() string {
 	return strings.ToValidUTF8(w.settings.HideStart([]byte(w.line), maxReasonBytes), "")
 }
 
-// A crashFilter hides the settings in the message of a crash report, which Go prints past any logger. The program's own lines pass unchanged.
+// A crashFilter hides the settings in the message of a crash report, which Go prints past any logger. The program's other lines pass unchanged.
 type crashFilter struct {
 	to       io.Writer
 	settings *redact.Settings
@@ -81,12 +85,13 @@ func (f *crashFilter) Write(p []byte) (int, error) {
 		if !ended && len(f.partial) < maxReportBytes {
 			break
 		}
-		line := f.partial
-		if !f.inLine {
-			f.inMessage = beginsCrashReport(line) || f.inMessage && line[0] == '\t'
+		line, start := f.partial, 0
+		if continues := f.inMessage && (f.inLine || line[0] == '\t'); !continues {
+			start = crashReportIn(line)
+			f.inMessage = start >= 0
 		}
 		if f.inMessage {
-			line = []byte(f.settings.HideText(string(line)))
+			line = append(line[:start], f.settings.HideText(string(line[start:]))...)
 		}
 		f.partial, f.inLine = f.partial[:0], !ended
 		if _, err := f.to.Write(line); err != nil {

@@ -80,7 +80,7 @@ func TestACrashIsTracedToItsModule(t *testing.T) {
 }
 
 func TestACrashShowsNoSetting(t *testing.T) {
-	settings := redact.ParseSettings([]byte("[front]\nport = 17\nkey = '''the first half\nthe second half'''"))
+	settings := redact.ParseSettings([]byte("[front]\nport = 17\nkey = '''the first half\nthe second half'''"), "front.port", "front.key")
 	const own, stack = "serving on port 17\n", "\ngoroutine 17 [running]:\nmain.f()\n\t/src/main.go:17\n"
 	for _, padding := range []int{0, maxReasonBytes - len("panic: the first")} {
 		var w exitReason
@@ -94,5 +94,14 @@ func TestACrashShowsNoSetting(t *testing.T) {
 		if w.words() != message || log.String() != own+message+"\n\t[value of front.key]\n"+stack {
 			t.Errorf("its last words are %q, and its log is:\n%s", w.words(), &log)
 		}
+	}
+}
+
+func TestACrashAfterHalfALineShowsNoSetting(t *testing.T) {
+	var log strings.Builder
+	output := new(exitReason).watch(&log, redact.ParseSettings([]byte("[front]\nport = 17"), "front.port"))
+	_, _ = output.Write([]byte("connecting to 17... panic: no 17\n\tand 17\nagain 17\n"))
+	if log.String() != "connecting to 17... panic: no [value of front.port]\n\tand [value of front.port]\nagain 17\n" {
+		t.Errorf("its log is:\n%s", &log)
 	}
 }
