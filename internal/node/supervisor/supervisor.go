@@ -238,7 +238,7 @@ func (s *Supervisor) addVersion(orders control.VersionOrders) *version {
 		longestRequest: orders.Release.Program.LongestTimeout(),
 		library:        orders.Release.Program.Release,
 		code:           orders.Release.Program.Code,
-		settings:       redact.ParseSettings(orders.Release.Config),
+		settings:       redact.ParseSettings(orders.Release.Config, orders.Release.Program.Settings...),
 		lock:           s.config.Locks.of(&orders.Release.Program),
 		orders:         orders, slots: map[string]*slot{}, newSources: make(chan struct{}, 1), inTheWay: make(chan struct{}),
 	}
