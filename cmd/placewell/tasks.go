@@ -87,10 +87,6 @@ func taskRetryCommand() *cobra.Command {
 		if status.Serving == 0 {
 			return 0, errors.New("no version serves yet")
 		}
-		// A server of v0.7.0 would let the retry write back an argument that a sweep has converted meanwhile.
-		if err := store.RequireRelease(ctx, store.Map()); err != nil {
-			return 0, err
-		}
 		return tasks.Retry(ctx, store, status.Serving)
 	}
 	return changeTasks(cmd, stateFlag(cmd, queue.Failed, queue.Held), "retried", retry)

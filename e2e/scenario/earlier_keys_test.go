@@ -32,7 +32,7 @@ func (r *rig) sendKeyed(key string, headers ...string) reply {
 func (r *rig) checkKeys(e *release) {
 	for key, headers := range callers {
 		want := "done"
-		if e == oldest || e == retired && key == "site" {
+		if e == v04 || e == v05 && key == "site" {
 			want = "unknown"
 		}
 		if got := r.sendKeyed(key, headers...); got.outcome != want || (got.body == storedAnswer) != (want == "done") {
@@ -64,7 +64,7 @@ func TestUpgradeKeepsEarlierAnswers(t *testing.T) {
 		for _, m := range slices.Concat(r.Managers, r.Shards[0]) {
 			r.ok("await", m.Address)
 		}
-		if e == e.runnable() {
+		if e == previous {
 			r.awaitService()
 			r.checkKeys(e)
 		}

@@ -47,7 +47,7 @@ func buildAndEnter() error {
 	for name, pkg := range map[string]string{
 		"placewell": "./cmd/placewell", "old": unruly, "both": unruly, "new": unruly, "sickly": "./testdata/sickly", "bulky": "./testdata/bulky",
 		"nophone": unruly, "rebuilt": unruly, "moody": moody, "renamed": moody, "moved": moody, "resumable": moody, "split": moody,
-		"carrier": "./testdata/carrier", "expiring": unruly,
+		"carrier": "./testdata/carrier", "expiring": unruly, "merged": unruly,
 		"errands": errands, "converted": errands, "swept": errands, "taskless": errands,
 		"indexed": orders, "unindexed": orders, "warm-indexed": orders, "warm-unindexed": orders, "copied": orders, "lapsing": orders,
 	} {

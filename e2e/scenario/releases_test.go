@@ -16,19 +16,23 @@ import (
 	"github.com/placewell/placewell/internal/trial/local"
 )
 
-// A release is a checkout of an earlier one.
+// A release is an earlier one.
 type release struct {
-	name     string
-	checkout *string
-	built    sync.Once
+	name string
+	// hashed is set if its schemas have no numbers, and its records may have two forms.
+	hashed bool
+	built  sync.Once
 }
 
 var (
-	previous = &release{name: "v0.7.0", checkout: flag.String("previous", "", "a checkout of v0.7.0")}
-	merging  = &release{name: "v0.6.0", checkout: flag.String("merging", "", "a checkout of v0.6.0")}
-	retired  = &release{name: "v0.5.0", checkout: flag.String("retired", "", "a checkout of v0.5.0")}
-	oldest   = &release{name: "v0.4.0", checkout: flag.String("oldest", "", "a checkout of v0.4.0")}
-	earlier  = []*release{previous, merging, retired, oldest}
+	previous = &release{name: "v0.8.0"}
+	v07      = &release{name: "v0.7.0"}
+	v06      = &release{name: "v0.6.0", hashed: true}
+	v05      = &release{name: "v0.5.0", hashed: true}
+	v04      = &release{name: "v0.4.0", hashed: true}
+	earlier  = []*release{previous, v07, v06, v05, v04}
+
+	checkouts = flag.String("releases", "", "a directory with a checkout of each earlier release, under its name")
 )
 
 // cores keeps the other tests of upgrades from running beside the one under load, in which no request may fail.
@@ -36,20 +40,23 @@ var cores sync.RWMutex
 
 var shapes = []string{"old", "both", "new"}
 
-// runnable returns the first release from e on whose programs still run.
-func (e *release) runnable() *release {
-	if e == previous {
-		return previous
+// refusal is how this release names e when it refuses it. v0.5.0 and v0.4.0 cannot be told apart.
+func (e *release) refusal() string { return "Placewell release " + max(e.name, v05.name) }
+
+// rebuilt returns this release's build of one of e's shapes.
+func (e *release) rebuilt(shape string) string {
+	if e.hashed {
+		shape = map[string]string{"old": "old", "both": "merged", "new": "rebuilt"}[shape]
 	}
-	return merging
+	return filepath.Join(today(), shape)
 }
 
 // source returns the checkout, or skips the test.
 func (e *release) source(t *testing.T) string {
-	if *e.checkout == "" {
+	if *checkouts == "" {
 		t.Skip("run scripts/check-upgrade")
 	}
-	return *e.checkout
+	return filepath.Join(*checkouts, e.name)
 }
 
 // binaries returns a directory with the release's placewell command and each shape of its unruly.
@@ -57,15 +64,15 @@ func (e *release) binaries(t *testing.T) string {
 	dir := filepath.Join(e.source(t), "binaries")
 	e.built.Do(func() {
 		const program = "e2e/scenario/testdata/unruly"
-		unruly := filepath.Join(*e.checkout, program)
-		if e == oldest { // It has no such program, and that of the next release uses nothing that it lacks.
-			must.Pass(t, os.CopyFS(unruly, os.DirFS(filepath.Join(retired.source(t), program))))
+		unruly := filepath.Join(e.source(t), program)
+		if e == v04 { // It has no such program, and that of the next release uses nothing that it lacks.
+			must.Pass(t, os.CopyFS(unruly, os.DirFS(filepath.Join(v05.source(t), program))))
 		}
 		for _, name := range append([]string{"placewell"}, shapes...) {
 			build := exec.Command("go", "build", "-trimpath", "-ldflags=-w -X main.shape="+name, "-o", filepath.Join(dir, name))
 			build.Dir, build.Stderr = unruly, t.Output()
 			if name == "placewell" {
-				build.Dir = filepath.Join(*e.checkout, "cmd", name)
+				build.Dir = filepath.Join(e.source(t), "cmd", name)
 			}
 			must.Pass(t, build.Run())
 		}

@@ -3,7 +3,10 @@
 package scenario
 
 import (
+	"errors"
+	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
@@ -33,24 +36,26 @@ func TestUpgradeOpensEarlierDisks(t *testing.T) {
 			r.t.Fatalf("the status was %+v, and is %+v", before, after)
 		}
 		r.ok("freeze", "--undo")
-		if e != e.runnable() {
-			refusesRetiredBuilds(r)
+		if e != previous {
+			refusesBuildsOf(r, e)
 		}
 		r.awaitService()
 		r.count(1, 3)
-		r.deployRebuilt(e)
+		must.Pass(r.t, r.deploy(e.rebuilt("new")))
 		r.count(1, 4)
 		isClosedTo(r, e)
 	})
 }
 
-// refusesRetiredBuilds starts with a build of a retired release as the one that serves, and ends with one of v0.6.0.
-func refusesRetiredBuilds(r *rig) {
-	r.awaitProblem("24081e0")
-	r.awaitProblem("the build is refused")
-	r.says(r.deploy(r.binary("both")), "24081e0", "build it again")
-	must.Pass(r.t, r.deploy(merging.binaries(r.t)+"/both"))
-	r.says(r.try("rollback"), "24081e0")
+// refusesBuildsOf starts with e's build of "both" as the one that served last, and ends with this release's.
+func refusesBuildsOf(r *rig, e *release) {
+	r.awaitProblem(e.refusal())
+	if got := r.send("/add/0/1"); got.outcome != "refused" {
+		r.t.Errorf("a request got %+v", got)
+	}
+	r.says(r.deploy(r.binary("both")), e.refusal(), "build it again")
+	must.Pass(r.t, r.deploy(e.rebuilt("both")))
+	r.says(r.try("rollback"), e.refusal())
 }
 
 // isClosedTo checks that an earlier release refuses the disks and backups of an upgraded cluster.
@@ -63,8 +68,16 @@ func isClosedTo(r *rig, e *release) {
 	servers := slices.Concat(r.Managers, r.Shards[0])
 	r.restartOn(e.binaries(r.t), servers...)
 	r.awaitLog("unknown format of the managers' state", r.Managers...)
-	r.awaitLog("has format 4", r.Shards[0]...)
-	r.says(r.restore("managers", "managers"), "its format is 4")
+	r.awaitLog("has format 5", r.Shards[0]...)
+	for _, m := range r.Managers {
+		must.Pass(r.t, os.Rename(m.Dir, m.Dir+".upgraded"))
+	}
+	r.empty(r.Managers...)
+	r.says(r.restore("managers", "managers"), "its format is 5")
+	for _, m := range r.Managers {
+		m.Kill()
+		must.Pass(r.t, errors.Join(os.RemoveAll(m.Dir), os.Rename(m.Dir+".upgraded", m.Dir)))
+	}
 
 	// They have harmed nothing.
 	r.restartOn(today(), r.Members()...)
@@ -72,7 +85,7 @@ func isClosedTo(r *rig, e *release) {
 	r.count(1, 5)
 	r.install(e.binaries(r.t), "placewell")
 	if e != previous { // Its command is refused before it reads the file.
-		r.says(r.try("restore", "store", r.file("store")), "release "+max(e.name, retired.name))
+		r.says(r.try("restore", "store", r.file("store")), "release "+max(e.name, v05.name))
 	}
 }
 
@@ -94,12 +107,23 @@ func TestUpgradeRestoresEarlierBackups(t *testing.T) {
 			m.Kill()
 		}
 		r.install(today(), "placewell")
-		r.install(e.runnable().binaries(r.t), shapes...)
+		build := e.rebuilt
+		if e == previous {
+			build = r.binary
+		}
 		r.start(slices.Concat(stores, r.Machines)...)
 		r.empty(r.Managers...)
-		_ = r.restore("managers", "managers") // It gives the verdict only if the shards have their leaders by then.
-		r.awaitProblem("counters")
-		must.Pass(r.t, r.deploy(r.binary("new")))
+		_ = r.try("restore", "managers", r.file("managers"), "--keep-config") // It gives the verdict only if the shards have their leaders by then.
+		if e == previous {
+			r.awaitProblem("counters")
+		} else {
+			r.awaitProblem(e.refusal())
+		}
+		must.Eventually(r.t, "the old shape is refused", func() bool {
+			err := r.deploy(build("old"), "--dry-run")
+			return err != nil && strings.Contains(err.Error(), `table "counters"`)
+		})
+		must.Pass(r.t, r.deploy(build("new")))
 		r.awaitService()
 		r.count(1, 2)
 
@@ -108,22 +132,24 @@ func TestUpgradeRestoresEarlierBackups(t *testing.T) {
 		}
 		r.ok("shard", "forget", "--accept-data-loss")
 		r.ok("shard", "add", addressesOf(r.newShard("other")))
-		r.says(r.restore("store", "store"), "counters", "state.From")
+		r.says(r.restore("store", "store"), "counters", map[bool]string{false: "state.From", true: "state.Merge"}[e.hashed])
 		r.start(r.Machines...)
-		r.sweep()
-		r.deployRebuilt(e, "--allow-breaking") // The shape "new" had a field again, in a form that "both" keeps.
+		must.Pass(r.t, r.deploy(build("both")))
 		r.count(1, 2)
+		r.finishConversion(e)
+		r.count(1, 3)
 	})
 }
 
-// deployRebuilt follows an earlier release's "both" with this release's build of it, once that has swept.
-func (r *rig) deployRebuilt(e *release, flags ...string) {
-	rebuilt := today() + "/rebuilt"
-	if e == previous { // Its schemas have numbers.
-		rebuilt = today() + "/both"
-	}
-	must.Eventually(r.t, "the rebuilt program is accepted", func() bool { return r.deploy(rebuilt, append(flags, "--dry-run")...) == nil })
-	must.Pass(r.t, r.deploy(rebuilt, flags...))
+// finishConversion follows a build of "both" with this release's "new", once the table has been swept.
+func (r *rig) finishConversion(e *release) {
+	must.Eventually(r.t, "the sweep ends", func() bool {
+		if tables, _ := r.run("tables"); strings.Contains(string(tables), "due to be swept") {
+			must.Pass(r.t, r.deploy(e.rebuilt("both")))
+		}
+		return r.deploy(e.rebuilt("new"), "--dry-run") == nil
+	})
+	must.Pass(r.t, r.deploy(e.rebuilt("new")))
 }
 
 // Some records have both forms, and in some the old version wrote after the new. Nothing but the backups survives.
@@ -141,7 +167,9 @@ func TestUpgradeOpensABackupFromInsideAWindow(t *testing.T) {
 		r.count(1, 2)
 		r.ok("rollback")
 		r.count(1, 3)
+		r.expectBody("/contact/ann?name=Ann&phone=555", "{Ann 555}")
 		must.Pass(r.t, r.deploy(r.binary("both")))
+		r.send("/contact/ann?name=Anne")
 		r.expectBody("/add/late/7", "7")
 		r.backUp("managers", "managers")
 		r.backUp("store", "store")
@@ -155,18 +183,18 @@ func TestUpgradeOpensABackupFromInsideAWindow(t *testing.T) {
 		r.ok("shard", "add", addressesOf(r.Shards[0]))
 		must.Pass(r.t, r.restore("store", "store"))
 		r.start(r.Machines...)
-		if e != e.runnable() {
-			must.Pass(r.t, r.deploy(merging.binaries(r.t)+"/both"))
+		r.says(r.deploy(e.rebuilt("new"), "--allow-breaking"), "counters")
+		if e != previous {
+			refusesBuildsOf(r, e)
 		}
 		r.awaitService()
-		if e != previous { // Its records have one form.
-			r.says(r.deploy(today()+"/rebuilt", "--allow-breaking"), "counters", "has swept the table")
-		}
+		r.count(1, 4)
 
 		setWindow("1s")
 		r.restartOn(today(), r.Managers...)
-		r.deployRebuilt(e, "--allow-breaking") // Restored managers keep the old form, in case a version that they do not know wrote it.
-		r.count(1, 4)
+		r.finishConversion(e)
+		r.count(1, 5)
 		r.expectBody("/add/late/1", "8")
+		r.expectBody("/contact/ann", "{Anne 555}")
 	})
 }

@@ -4,8 +4,6 @@ package scenario
 
 import (
 	"fmt"
-	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -90,16 +88,8 @@ func TestUpgradeMustEndBeforeASlotIsMoved(t *testing.T) {
 	second := r.newShard("second")
 	r.ok("shard", "add", addressesOf(second))
 	r.restartOn(today(), r.Managers...)
-	r.awaitRefusedRemoval("every store server must run v0.8.0")
-	r.says(r.try("shard", "add", addressesOf(r.newShard("third"))), "every store server must run v0.8.0")
-}
-
-func TestUpgradeOfTheProgramComesBeforeASlotIsMoved(t *testing.T) {
-	r := newEarlierRig(t, merging)
-	second := r.newShard("second")
-	r.ok("shard", "add", addressesOf(second))
-	r.restartOn(today(), slices.Concat(r.Managers, r.Shards[0], second, r.Machines)...)
-	r.awaitRefusedRemoval("is built with v0.6.0")
+	r.awaitRefusedRemoval("every store server must run v0.9.0")
+	r.says(r.try("shard", "add", addressesOf(r.newShard("third"))), "every store server must run v0.9.0")
 }
 
 func (r *rig) awaitRefusedRemoval(refusal string) {
@@ -110,12 +100,4 @@ func (r *rig) awaitRefusedRemoval(refusal string) {
 		}
 		return strings.Contains(err.Error(), refusal)
 	})
-}
-
-func TestUpgradeCannotBeUndoneByADeployOnceASlotHasMoved(t *testing.T) {
-	old := filepath.Join(merging.binaries(t), "old")
-	r := newRig(t, local.Options{Machines: 1, Lease: shortLease})
-	r.ok("shard", "add", addressesOf(r.newShard("second")))
-	r.ok("shard", "move", "0", "2")
-	r.says(r.deploy(old), "v0.6.0 cannot use a store")
 }

@@ -66,7 +66,7 @@ func TestUpgradeUnderLoad(t *testing.T) {
 			}
 			faults.Operator.Say("%s is upgraded", m.Name)
 		}
-		if status, err := c.Run(ctx, "status"); !strings.Contains(string(status), fmt.Sprintf("members   %d on v0.8.0\n", len(members))) {
+		if status, err := c.Run(ctx, "status"); !strings.Contains(string(status), fmt.Sprintf("members   %d on v0.9.0\n", len(members))) {
 			t.Errorf("the status does not show every member as upgraded (%v):\n%s", err, status)
 		}
 		return reach(ctx, faults, 2, admin.Done)
@@ -107,7 +107,7 @@ func TestUpgradeThatStopsHalfWay(t *testing.T) {
 	must.Pass(t, r.deploy(r.binary("both")))
 	r.count(1, 2)
 	r.install(today(), "placewell")
-	if status := r.ok("status"); !strings.Contains(status, "6 on v0.7.0, 2 on v0.8.0") {
+	if status := r.ok("status"); !strings.Contains(status, "6 on v0.8.0, 2 on v0.9.0") {
 		t.Errorf("the status does not show the releases:\n%s", status)
 	}
 
@@ -125,11 +125,11 @@ func TestUpgradeComesBeforeABuildOfThisRelease(t *testing.T) {
 	r := newEarlierRig(t, previous)
 	rebuilt := today() + "/old"
 	r.install(today(), "placewell")
-	r.says(r.deploy(rebuilt), "needs every manager to run v0.8.0")
+	r.says(r.deploy(rebuilt), "needs every manager to run v0.9.0")
 	r.restartOn(today(), r.Managers...)
 	r.awaitLog("every manager is upgraded", r.Managers...)
 	r.awaitService()
-	r.says(r.deploy(rebuilt), "needs every node to run v0.8.0")
+	r.says(r.deploy(rebuilt), "needs every node to run v0.9.0")
 	r.install(previous.binaries(t), "placewell")
 	r.says(r.deploy(rebuilt), "upgrade the command")
 	must.Pass(t, r.deploy(r.binary("both")))
@@ -149,7 +149,7 @@ func TestUpgradeIsAskedOfANodeThatJoinsWithTheOlderRelease(t *testing.T) {
 	r.restartOn(previous.binaries(t), late)
 	r.install(today(), "placewell")
 	must.Eventually(t, "the status asks for the node's upgrade", func() bool {
-		return strings.Contains(r.ok("status"), "built with v0.8.0, and its node runs v0.7.0; upgrade the node")
+		return strings.Contains(r.ok("status"), "built with v0.9.0, and its node runs v0.8.0; upgrade the node")
 	})
 	r.restartOn(today(), late)
 	r.ok("await", late.Name)
@@ -173,35 +173,5 @@ func (r *rig) giveLead(chosen *local.Member, group []*local.Member) {
 			}
 		}
 		return false
-	})
-}
-
-// One member of each kind is upgraded straight from a release before the previous one, and then all the managers.
-func TestUpgradeRefusesRetiredMembers(t *testing.T) {
-	t.Parallel()
-	for e, commit := range map[*release]string{merging: "9901795", retired: "24081e0"} {
-		t.Run(e.name, func(t *testing.T) { refusesMembersOf(t, e, commit) })
-	}
-}
-
-func refusesMembersOf(t *testing.T, e *release, commit string) {
-	r := newEarlierRig(t, e)
-	manager, store := r.Managers[0], r.Shards[0][0]
-	r.restartOn(today(), manager, store)
-	r.awaitLog(commit, manager)
-	r.awaitLog(commit, store)
-	r.says(r.try("await", manager.Address, "--timeout=2s"), commit)
-	r.awaitService()
-	r.count(1, 2)
-	r.restartOn(today(), r.Machines[1])
-	r.awaitLog("runs Placewell release "+e.name, r.Machines[1])
-
-	r.restartOn(today(), r.Managers...)
-	r.awaitLog("runs Placewell release "+e.name, r.Machines[0])
-	must.Eventually(t, "the status names the release of an old store server", func() bool {
-		status, _ := r.run("status")
-		return slices.ContainsFunc(strings.Split(string(status), "\n"), func(line string) bool {
-			return strings.Contains(line, r.Shards[0][1].Address) && strings.Contains(line, "runs Placewell release "+e.name)
-		})
 	})
 }

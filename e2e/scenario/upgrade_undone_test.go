@@ -27,9 +27,14 @@ func TestUpgradeIsNotUndoneByAnOldSpareOrBySnapshots(t *testing.T) {
 	r.restartOn(today(), append(shard[:3:3], r.Managers...)...)
 	asker := kv.NewClient(&rpc.Dialer{Credential: must.Have(r.authority().Issue(pki.Store, "test"))(t)}, 1)
 	defer asker.Close()
-	must.Eventually(t, "the managers know of a commit", func() bool {
-		reminder, _ := asker.Recall(t.Context(), shard[0].Address)
-		return reminder.Seen.Clock != 0
+	// The first commit that the managers name may be from their log, and the second may be the last in the snapshots.
+	named := map[kv.Mark]bool{}
+	must.Eventually(t, "the managers know of a commit that the snapshots lack", func() bool {
+		r.send("/add/later/1")
+		if reminder, _ := asker.Recall(t.Context(), shard[0].Address); reminder.Seen.Clock != 0 {
+			named[reminder.Seen] = true
+		}
+		return len(named) > 2
 	})
 
 	for _, command := range []string{previous.binaries(t), today()} {

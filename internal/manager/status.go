@@ -52,8 +52,8 @@ func (r *leaderState) status(context.Context, struct{}) (admin.Status, error) {
 		status.TurnedAway = r.traffic.TurnedAway(time.Now()).Recent.Failed
 		status.Shapes = describeShapes(summary.Shapes, snapshot)
 	}
-	if err := r.checkLibrary(state.Serving.Build.Origin); err != nil && !state.Restored {
-		status.Problem = fmt.Sprintf("upgraded nodes refuse version %d, since %v, and deploy it", state.Serving.Version, err)
+	if err := r.checkLibrary(state.Serving.Build.Origin); err != nil {
+		status.Problem = fmt.Sprintf("upgraded nodes do not run the build of version %d, since %v, and deploy it", state.Serving.Build.Origin, err)
 	}
 	if !r.stores.SilenceLasts() {
 		status.Store.Silence = ""

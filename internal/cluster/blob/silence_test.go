@@ -18,7 +18,7 @@ func TestASilentSourceIsPassedOver(t *testing.T) {
 		<-ctx.Done()
 		return none{}, ctx.Err()
 	})
-	silent.Handle(readService, []pki.Role{pki.Node}, mux.Accept)
+	silent.Handle(ReadService, []pki.Role{pki.Node}, mux.Accept)
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	go func() { _ = silent.Serve(listener) }()
 	defer silent.Close()

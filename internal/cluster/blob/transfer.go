@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	readService  = "blob"
+	// ReadService is offered by every manager and node.
+	ReadService  = "blob"
 	writeService = "blob-upload"
 )
 
@@ -53,7 +54,7 @@ func (s *Store) ServeDownloads(server *rpc.Server) {
 		}
 		return none{}, nil
 	})
-	server.Handle(readService, []pki.Role{pki.Admin, pki.Manager, pki.Node}, mux.Accept)
+	server.Handle(ReadService, []pki.Role{pki.Admin, pki.Manager, pki.Node}, mux.Accept)
 }
 
 // Fetch makes the store hold an executable, trying each source once, in order.
@@ -75,7 +76,7 @@ func (s *Store) Fetch(ctx context.Context, dialer *rpc.Dialer, role pki.Role, ha
 }
 
 func (s *Store) fetch(ctx context.Context, dialer *rpc.Dialer, role pki.Role, hash, source string) error {
-	conn, err := dialer.Dial(ctx, source, rpc.Target{Role: role, Service: readService})
+	conn, err := dialer.Dial(ctx, source, rpc.Target{Role: role, Service: ReadService})
 	if err != nil {
 		return err
 	}

@@ -15,6 +15,14 @@ type (
 	nameOnly  struct{ Name string }
 )
 
+// addPhone is the conversion of the releases up to v0.6.0, whose shape "both" removed the phone.
+func addPhone(c nameOnly, previous *withPhone) withPhone {
+	if previous == nil {
+		return withPhone{Name: c.Name}
+	}
+	return withPhone{c.Name, previous.Phone}
+}
+
 // contacts declares a table whose phone some shapes remove,
 // and returns a handler that sets the fields given in the query.
 func contacts() func(*front, http.ResponseWriter, *http.Request) {
@@ -24,7 +32,10 @@ func contacts() func(*front, http.ResponseWriter, *http.Request) {
 		}
 	}
 	setBoth := func(c *withPhone, r *http.Request) { set(&c.Name, r, "name"); set(&c.Phone, r, "phone") }
-	if shape == "nophone" || shape == "rebuilt" {
+	if shape == "rebuilt" || shape == "merged" {
+		return serveContact(state.NewTable[withPhone]("contacts", state.Merge(addPhone)), setBoth)
+	}
+	if shape == "nophone" {
 		return serveContact(state.NewTable[nameOnly]("contacts"),
 			func(c *nameOnly, r *http.Request) { set(&c.Name, r, "name") })
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // shape is set by the linker: "old", "both" or "new". The shape "nophone" is "old" without one field,
-// and "rebuilt" has the types that "both" had in the releases up to v0.6.0, which needed no number.
+// and "merged" and "rebuilt" have the types of "both" and "new" in the releases up to v0.6.0, which needed no number.
 var shape string
 
 type (
@@ -23,6 +23,9 @@ type (
 func counters() func(*front, http.ResponseWriter, *http.Request) {
 	addTenths := func(c *tenths, n int) int { c.Tenths += 10 * n; return c.Tenths / 10 }
 	switch shape {
+	case "merged":
+		up := func(old units, _ *tenths) tenths { return tenths{10 * old.Units} }
+		return serve(state.NewTable[tenths]("counters", state.Merge(up)), addTenths)
 	case "rebuilt":
 		return serve(state.NewTable[tenths]("counters"), addTenths)
 	case "old", "expiring", "nophone":
