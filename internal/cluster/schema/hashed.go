@@ -85,15 +85,20 @@ func (c *Catalog) checkDroppedForms(t Table) error {
 
 // noteMerges is part of the cut to a version that declares t. The operator has given up the forms that t does not merge.
 func (c *Catalog) noteMerges(t Table) {
-	merges, before := t.merges(), c.hashedForms(t.Name)
 	if c.mergesItsHistory(t) {
 		h := c.Histories[t.Name]
 		h.Fields, h.Numbers = nil, nil
 		c.Histories[t.Name] = h
 	}
-	delete(c.Past, t.Name)
-	delete(c.Stored, t.Name)
-	c.store(t.Name, slices.DeleteFunc(slices.Clone(before), func(f Form) bool { return !merges.knows(f.ID) }))
+	c.keepHashed(t.Name, t.merges().Forms)
+}
+
+// keepHashed forgets that the records of a table may have any hashed form but those in kept.
+func (c *Catalog) keepHashed(table string, kept []Form) {
+	left := slices.DeleteFunc(slices.Clone(c.hashedForms(table)), func(f Form) bool { return !includes(kept, []Form{f}) })
+	delete(c.Past, table)
+	delete(c.Stored, table)
+	c.store(table, left)
 }
 
 // store adds the hashed ones among forms to Stored.

@@ -78,6 +78,13 @@ func TestTheFormOfARolledBackChangeIsMergedOrErasedWithConsent(t *testing.T) {
 	}
 }
 
+// The managers are from before the change, and the store from after its sweep.
+func TestAFormThatASurveyDoesNotFindNeedsNoConsent(t *testing.T) {
+	c := servedByV06(hashed(older), older)
+	c.Found(schema.Holdings{"t": {hashed(newer)}}, new(c.Clone()))
+	check(t, c, twoWay(newer), nil)
+}
+
 func TestAConversionThatKnowsBothFormsIsNoMerge(t *testing.T) {
 	numbered := form(1, "A", "B")
 	c := servedByV06(hashed(older, numbered), older)

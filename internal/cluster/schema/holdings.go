@@ -64,6 +64,7 @@ func (c *Catalog) Found(found Holdings, before *Catalog) {
 	for table, sets := range found {
 		if same {
 			delete(c.Held, table)
+			c.keepHashed(table, slices.Concat(sets...))
 		}
 		for _, set := range slices.Concat(sets, c.Histories[table].Expected) {
 			c.holdFound(table, set)
