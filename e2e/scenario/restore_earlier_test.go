@@ -152,6 +152,26 @@ func (r *rig) finishConversion(e *release) {
 	must.Pass(r.t, r.deploy(e.rebuilt("new")))
 }
 
+// The managers' backup is from before a change, and the store holds records that the change wrote in two forms.
+func TestUpgradeErasesNoFormThatRestoredManagersDoNotKnow(t *testing.T) {
+	r := newEarlierRig(t, v06)
+	for _, m := range r.Managers {
+		m.AddFlags("--rollback-window=1h")
+	}
+	r.restartOn(v06.binaries(t), r.Managers...)
+	r.awaitService()
+	r.backUp("managers", "managers")
+	must.Pass(t, r.deploy(r.binary("both")))
+	r.count(1, 2)
+
+	r.restartOn(today(), r.Members()...)
+	r.empty(r.Managers...)
+	r.ok("restore", "managers", r.file("managers"), "--keep-config")
+	r.says(r.deploy(v06.rebuilt("old")), `table "counters"`, "would erase")
+	must.Pass(t, r.deploy(v06.rebuilt("both")))
+	r.count(1, 3)
+}
+
 // Some records have both forms, and in some the old version wrote after the new. Nothing but the backups survives.
 func TestUpgradeOpensABackupFromInsideAWindow(t *testing.T) {
 	forEachRelease(t, func(r *rig, e *release) {

@@ -132,7 +132,13 @@ func opensWhole(t *testing.T, c *schema.Catalog, store kv.Store) {
 }
 
 func TestRecordsInTwoFormsOpenWhole(t *testing.T) {
-	eachRelease(t, func(t *testing.T, r release) { opensWhole(t, &r.Catalog, storeOf(r.Records)) })
+	eachRelease(t, func(t *testing.T, r release) {
+		c, store := &r.Catalog, storeOf(r.Records)
+		for _, name := range c.Unsurveyed() {
+			c.Found(schema.Holdings{name: must.Get(table.Survey(t.Context(), store, name))}, new(c.Clone()))
+		}
+		opensWhole(t, c, store)
+	})
 }
 
 // The managers know nothing but what they read, as after a restore of the store alone.

@@ -48,17 +48,17 @@ type Catalog struct {
 	// Last has, for each table, the declaration that served last.
 	Last map[string]Table `cbor:",omitempty"`
 
-	// Past lists, for each table, the latest hashed declarations that had a conversion. Nothing is added to it.
-	Past map[string][]Table
 	// Stored lists, for each table, the hashed forms that a record may have, current or stale.
 	Stored map[string][]Form `cbor:",omitempty"`
+	// Surveyed marks the tables for which Stored is known to be whole. A manager that drops a mark only causes another survey.
+	Surveyed map[string]bool `cbor:",omitempty"`
 }
 
 // Clone returns a catalog that is not affected by changes to c.
 func (c *Catalog) Clone() Catalog {
 	return Catalog{
 		Releases: slices.Clone(c.Releases), Held: maps.Clone(c.Held), Histories: maps.Clone(c.Histories),
-		Last: maps.Clone(c.Last), Past: maps.Clone(c.Past), Stored: maps.Clone(c.Stored),
+		Last: maps.Clone(c.Last), Stored: maps.Clone(c.Stored), Surveyed: maps.Clone(c.Surveyed),
 	}
 }
 

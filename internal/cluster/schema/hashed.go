@@ -27,28 +27,26 @@ func (c *Catalog) holdsMerged(t Table) bool {
 	return slices.ContainsFunc(slices.Concat(c.Held[t.Name]...), func(f Form) bool { return merged.knows(f.ID) })
 }
 
-// hashedForms returns each hashed form that a record may have, current or stale.
-func (c *Catalog) hashedForms(table string) []Form {
-	forms := c.Stored[table]
-	last, ok := c.last(table)
-	if !ok || !last.Hashed() {
-		return forms
+// Unsurveyed names the tables whose hashed records must be read before Stored can be trusted. Held shows no stale
+// form, managers before v0.6.0 kept no Stored, and restored ones may be from before a change.
+func (c *Catalog) Unsurveyed() (tables []string) {
+	isHashed := func(f Form) bool { return !f.isNumbered() }
+	for table, sets := range c.Held {
+		if !c.Surveyed[table] && slices.ContainsFunc(slices.Concat(sets...), isHashed) {
+			tables = append(tables, table)
+		}
 	}
-	// Managers before v0.6.0 kept no Stored. No sweep removed the form of a change that was rolled back.
-	forms = withForms(forms, slices.Concat(c.Held[table]...))
-	for _, past := range c.Past[table] {
-		forms = withForms(forms, past.Forms[:max(past.index(last.Forms[0].ID), 0)])
-	}
-	if c.wasConverting(last) {
-		forms = withForms(forms, last.Forms[:1])
-	}
-	return forms
+	return tables
 }
 
-// wasConverting reports whether a hashed declaration has a conversion that some record may still need.
-func (c *Catalog) wasConverting(t Table) bool {
-	lacksOwn := func(set []Form) bool { return !includes(set, t.Forms[:1]) }
-	return t.Hashed() && len(t.Forms) > 1 && slices.ContainsFunc(c.Held[t.Name], lacksOwn)
+// ForgetSurveys records that the managers or the store have been restored.
+func (c *Catalog) ForgetSurveys() { c.Surveyed = nil }
+
+// noteSurvey follows the reading of a table's records.
+func (c *Catalog) noteSurvey(table string) {
+	if slices.Contains(c.Unsurveyed(), table) {
+		put(&c.Surveyed, table, true)
+	}
 }
 
 // mergesItsHistory reports whether the table's history describes only a schema that t merges. That is so if a rebuilt
@@ -62,12 +60,16 @@ func (c *Catalog) mergesItsHistory(t Table) bool {
 
 // checkMerges refuses a build that would have to merge forms, and does not.
 func (c *Catalog) checkMerges(t Table) error {
-	merges := t.merges()
-	if last, _ := c.last(t.Name); c.wasConverting(last) && !merges.knows(last.Forms[0].ID) {
-		return fmt.Errorf("%w: a build of v0.6.0 or older was converting it to %s; %s", ErrUnreadable, labels(last.Forms[:1]), mergeAdvice)
+	stored := c.Stored[t.Name]
+	if len(stored) <= 1 {
+		return nil
 	}
-	read := slices.DeleteFunc(slices.Clone(c.hashedForms(t.Name)), func(f Form) bool { return c.place(t, f) < 0 })
-	if len(read) > 1 && !includes(merges.Forms, read) {
+	if last, served := c.last(t.Name); served && last.Hashed() && includes(stored, last.Forms[:1]) && c.place(t, last.Forms[0]) < 0 {
+		return fmt.Errorf("%w: a build of v0.6.0 or older served it as %s, and it would read another form of each record; %s",
+			ErrUnreadable, labels(last.Forms[:1]), mergeAdvice)
+	}
+	read := slices.DeleteFunc(slices.Clone(stored), func(f Form) bool { return c.place(t, f) < 0 })
+	if len(read) > 1 && !includes(t.merges().Forms, read) {
 		return fmt.Errorf("%w: v0.6.0 or older may have stored %s in one record; %s", ErrUnreadable, labels(read), mergeAdvice)
 	}
 	return nil
@@ -75,7 +77,7 @@ func (c *Catalog) checkMerges(t Table) error {
 
 // checkDroppedForms refuses a build whose writes would take a form out of a record without merging it.
 func (c *Catalog) checkDroppedForms(t Table) error {
-	forms := c.hashedForms(t.Name)
+	forms := c.Stored[t.Name]
 	if len(forms) <= 1 || includes(t.merges().Forms, forms) {
 		return nil
 	}
@@ -95,28 +97,18 @@ func (c *Catalog) noteMerges(t Table) {
 
 // keepHashed forgets that the records of a table may have any hashed form but those in kept.
 func (c *Catalog) keepHashed(table string, kept []Form) {
-	left := slices.DeleteFunc(slices.Clone(c.hashedForms(table)), func(f Form) bool { return !includes(kept, []Form{f}) })
-	delete(c.Past, table)
+	left := slices.DeleteFunc(slices.Clone(c.Stored[table]), func(f Form) bool { return !includes(kept, []Form{f}) })
 	delete(c.Stored, table)
 	c.store(table, left)
 }
 
 // store adds the hashed ones among forms to Stored.
 func (c *Catalog) store(table string, forms []Form) {
-	if stored := withForms(c.Stored[table], forms); len(stored) > 0 {
-		put(&c.Stored, table, stored)
-	}
-}
-
-// withForms returns a copy of known that also has the hashed ones among more.
-func withForms(known, more []Form) []Form {
-	known = slices.Clone(known)
-	for _, f := range more {
-		if !f.isNumbered() && !(Table{Forms: known}).knows(f.ID) {
-			known = append(known, f)
+	for _, f := range forms {
+		if !f.isNumbered() && !includes(c.Stored[table], []Form{f}) {
+			put(&c.Stored, table, append(slices.Clip(c.Stored[table]), f)) // Clones share the list.
 		}
 	}
-	return known
 }
 
 // checkPackages refuses a form that has a stored one's ID, and takes a type from another package.

@@ -67,9 +67,15 @@ func TestAConversionOfV06MustBeMergedEvenWithConsent(t *testing.T) {
 }
 
 func TestTheFormOfARolledBackChangeIsMergedOrErasedWithConsent(t *testing.T) {
-	ofV05 := servedByV06(nil, older)
-	ofV05.Past = map[string][]schema.Table{"t": twoWay(hashed(newer, older)...)}
-	for _, c := range []*schema.Catalog{servedByV06(hashed(older, newer), older), ofV05} {
+	// These managers are from before the change, or of v0.5.0.
+	unaware, stale := servedByV06(nil, older), hashed(older, newer)
+	stale[1].Stale = true
+	before := unaware.Unsurveyed()
+	unaware.Found(schema.Holdings{"t": {stale}}, new(unaware.Clone()))
+	if after := unaware.Unsurveyed(); len(before) != 1 || len(after) != 0 {
+		t.Errorf("the tables to survey were %v, and are %v", before, after)
+	}
+	for _, c := range []*schema.Catalog{servedByV06(hashed(older, newer), older), unaware} {
 		check(t, c, merging(newer, older), nil)
 		check(t, c, twoWay(older), schema.ErrBreaking)
 		must.Pass(t, c.Admit(2, twoWay(older), schema.Consent{Breaking: true}))

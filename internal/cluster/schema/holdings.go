@@ -71,6 +71,9 @@ func (c *Catalog) Found(found Holdings, before *Catalog) {
 		}
 	}
 	c.noteWrites()
+	for table := range found {
+		c.noteSurvey(table)
+	}
 }
 
 // holdFound records that some record has a set of forms.

@@ -92,6 +92,7 @@ func (s *State) Restart(highest control.Version, cause string, wall time.Time) *
 		s.Serving.Version, s.Floor, s.Blue, s.Standby, s.Restored = s.Last, s.Last, Running{}, false, true
 		s.Serving.Adopted, s.Older, s.Departed, s.Closing = 0, nil, nil, 0
 		s.Data.WentBack()
+		s.Data.ForgetSurveys()
 		if served.Origin != 0 {
 			s.Last++
 			// The build has served, so any consent that it needed has been given.

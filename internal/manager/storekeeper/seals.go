@@ -55,7 +55,7 @@ func sealOf(in kv.Inspection) seal {
 	return s
 }
 
-// disputed names the tables of which some shard's seal contradicts the log. With
+// disputed names the tables of which some shard's seal contradicts the log, or which may have forms that neither knows. With
 // all, a shard has no seal, so any table may be affected.
 func disputed(topology *kv.Topology, state *rollout.State) (tables []string, all bool) {
 	promised := state.Data.Promised()
@@ -64,6 +64,9 @@ func disputed(topology *kv.Topology, state *rollout.State) (tables []string, all
 		if s := sealOf(in); in.Answered() && (s.Known || i == 0 || !topology.Map.Adding(i)) {
 			tables, all = append(tables, promised.Differences(s.Holds)...), all || !s.Known
 		}
+	}
+	if slices.ContainsFunc(topology.Shards, kv.Inspection.Answered) {
+		tables = append(tables, state.Data.Unsurveyed()...)
 	}
 	return tables, all
 }
