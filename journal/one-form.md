@@ -54,6 +54,7 @@ To refuse every returning name would have refused the commonest sequence: add a 
 Only the old merge can read a record that the old version wrote after the new one, and it needs the program's `previous`. So the build of v0.6.0 sweeps, and a later
 library is refused until it has. While such a build can be rolled back to, records are written with its hash, in its format. The managers keep their rules for these
 builds, 330 lines that go when v0.6.0 is refused. So the product has not shrunk: `table` went from 3,156 to 2,989 lines, and `schema` from 779 to 1,468.
+In v0.9.0 those rules went, and [the library merges such records](earlier-releases.md).
 
 ## Tests
 
@@ -75,4 +76,4 @@ The tests of the merge went with it. Each outside case that passed `previous` no
 | A one-way change ends a window unasked | `TestATwoWayConversionNeverLosesWhatIsStored` |
 | One bad record makes a sweep endless | `TestASweepThatMeetsABadRecordSaysSoAndRests` |
 | A process declares other tables than `deploy` saw | The tests of `Program.CheckAgainst` |
-| Released data opens, from a backup inside a window | `TestRecordsInTwoFormsOpenWholeOnceTheirOwnBuildHasSweptThem`, `TestUpgradeOpensABackupFromInsideAWindow` |
+| Released data opens, from a backup inside a window | `TestRecordsInTwoFormsOpenWhole`, `TestUpgradeOpensABackupFromInsideAWindow` |

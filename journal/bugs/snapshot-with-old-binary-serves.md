@@ -6,8 +6,9 @@
 - **Fix:** The managers stop an embedded shard that has shown them a mark and now has the older format. A client that knows of a commit uses no server that ignores its testimony.
 - **A new client** knew of no commit, and was served until the managers next looked. They now log which shards have been upgraded, and the orders that bring the map name those.
   `TestANewClientUsesNoServerThatHasGoneBackToThePreviousRelease` shows that.
-- **Open:** A program that was built with v0.7.0 is still served for that second. Both it and the server run released code, and they connect directly.
-  `TestAnOlderProgramUsesNoServerThatHasGoneBackToThePreviousRelease` is expected to fail. Its client stands for such a program by ignoring those orders.
-- **Tests:** `TestUpgradeIsNotUndoneByAnOldSpareOrBySnapshots` and `TestAWitnessUsesNoServerThatHasGoneBackToThePreviousRelease`.
+- **What was left in v0.8.0:** A program that was built with v0.7.0 was still served for that second. Both it and the server ran released code, and they connected directly.
+- **Fix in v0.9.0:** Servers and builds of v0.7.0 are [refused by name](../earlier-releases.md), so the pair cannot form. A server of v0.8.0 compares its rows with the managers' mark itself.
+  The guards above, which told a server of v0.7.0 from a later one, went with their unit tests.
+- **Tests:** `TestUpgradeIsNotUndoneByAnOldSpareOrBySnapshots`, `TestUpgradeRefusesRetiredMembers` and `TestUpgradeOpensEarlierDisks`.
 
-The unit test was seen to fail without the fix, and was run 20 times with the race detector. The test of the upgrade was run once, with the fix.
+The unit test of v0.8.0 was seen to fail without its fix, and was run 20 times with the race detector.
