@@ -5,5 +5,5 @@
 - **Cause:** Erased fields were dropped while decoding into the build's own types. A field that the build only carried stayed as bytes, yet the record was marked as erased.
 - **Fix:** Bytes do not tell a struct from a map, so such a build is told how the stored fields nest, and erases by that. It also reaches recursive types, in which a carried field can hold a field of the outermost struct. A build with the library of v0.7.0 cannot do this, and is refused until the sweep has ended.
 - **Not taken:** Refusing every such build would block a rollback, and would not help once an older backup had been restored under it.
-- **What is left:** A build of v0.7.0 that lacks the struct, and serves when a backup from before the erasure is restored, still carries the value.
-- **Tests:** `TestAnErasureReachesIntoFieldsThatABuildOnlyCarries` and `TestALibraryThatCannotEraseWhatItCarriesWaitsForTheSweep`.
+- **What was left:** A build of v0.7.0 that lacked the struct still carried the value after a restore. v0.9.0 refuses such builds.
+- **Test:** `TestAnErasureReachesIntoFieldsThatABuildOnlyCarries`.
