@@ -48,7 +48,8 @@ A member that is empty or old at the recovery knows of no token. With the one th
 ## The host's memory
 
 The mark is a page of a file in `/dev/shm`, mapped into the process. It has two copies and a word that says which is whole, so a kill cannot tear it, and a commit gains no system call.
-The file's name has the boot ID, the directory and the address, and a lock keeps a second process out. `/dev/shm` needs no root, and systemd leaves it writable under `ProtectSystem=strict`.
+The file's name has the boot ID, the directory and the address, and a lock keeps a second process out. At first the mapping held that lock, and a test that kills a writer
+found it still held after the process had been reaped, so the file is now mapped through a second descriptor. `/dev/shm` needs no root, and systemd leaves it writable under `ProtectSystem=strict`.
 `/run` needs a setting in each unit, and `PrivateTmp` empties `/tmp` at each restart. System V memory has a limit of 4,096 segments for the whole host.
 Nothing can tell that a server will never return, so the oldest files that are not in use are removed once a user has 1,024.
 

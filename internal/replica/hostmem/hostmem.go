@@ -59,16 +59,23 @@ func Open[T comparable](dir, name string) (_ *Cell[T], err error) {
 		return nil, err
 	}
 	c := &Cell[T]{file: file}
-	if c.memory, err = mapFile(file, size); err != nil {
-		return nil, errors.Join(fmt.Errorf("%s: %w", file.Name(), err), file.Close())
+	if c.memory, err = mapFile(file.Name(), size); err != nil {
+		return nil, errors.Join(fmt.Errorf("mapping %s: %w", file.Name(), err), file.Close())
 	}
 	c.page = (*page[T])(unsafe.Pointer(&c.memory[0]))
+	c.Touch()
 	sweep(filepath.Dir(prefix))
 	return c, nil
 }
 
 // mapFile first writes the missing bytes, since a store to a page that has no room would kill the process.
-func mapFile(file *os.File, size int) ([]byte, error) {
+// It opens the file anew, since a mapping would hold the lock, and the kernel may free that after the process has been reaped.
+func mapFile(path string, size int) ([]byte, error) {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err
