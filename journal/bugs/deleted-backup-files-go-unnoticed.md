@@ -17,6 +17,9 @@ The managers log those, with what the shards have shipped since. If a listing la
 
 A listing cannot see damaged content. So a shard also keeps the time at which its audit last found any, and that raises the same condition.
 
+**A false alarm in the first version.** Restores under load raised the condition after a shard's removal. The managers took all since the remaining shard's base for held, though the removed one's base was 31 ms later.
+They now add only what follows the periods that they have. `TestARemovedShardIsNoLossOfTheBackup` failed without that.
+
 **Cost.** The listings. A large target takes minutes, so an old file's loss may show only hours later. The files that the latest instant needs are still checked every 5 s.
 
 **Test.** `TestDeletedFilesOfABackupLeaveANotice` deletes five kinds of file and changes the managers' leader. `TestPruningMovesTheOldestInstantAndIsNoLoss` and `TestTheNoticeOfALossEndsWithTheRetention` check the other side.

@@ -56,6 +56,7 @@ func shippedByAll(plan kv.Instant, topology *kv.Topology) (all kv.Period, exist 
 	for _, i := range topology.Map.Present() {
 		switch p := topology.Shards[i].Backup; {
 		case p.Ended:
+			all.From = max(all.From, p.Base)
 		case p.Plan != plan || p.Base == 0:
 			return all, false
 		default:

@@ -49,10 +49,21 @@ func (e extent) follow(plan kv.BackupPlan, topology *kv.Topology, now time.Time)
 		}
 	}
 	if shipped, whole := shippedByAll(plan.Given, topology); whole {
-		e.Held = joined(append(slices.Clone(e.Held), shipped))
+		e.extend(shipped)
 	}
 	e.forgetBefore(horizon)
 	return e
+}
+
+// extend adds only what follows the periods that are held, since an earlier instant may have needed a shard that has been removed.
+func (e *extent) extend(shipped kv.Period) {
+	held := slices.Clone(e.Held) // A listing shares it with the topology.
+	if last := len(held) - 1; last >= 0 && shipped.From <= held[last].To+1 {
+		held[last].To = max(held[last].To, shipped.To)
+	} else {
+		held = append(held, shipped)
+	}
+	e.Held = held
 }
 
 // take replaces the last listing. What was shipped after the end of the new one may have been put while that was made.
@@ -111,17 +122,4 @@ func without(periods []kv.Period, gone kv.Period) (left []kv.Period) {
 		}
 	}
 	return left
-}
-
-// joined sorts some periods, and makes one of any that overlap.
-func joined(periods []kv.Period) (all []kv.Period) {
-	slices.SortFunc(periods, func(a, b kv.Period) int { return cmp.Compare(a.From, b.From) })
-	for _, p := range periods {
-		if last := len(all) - 1; last >= 0 && p.From <= all[last].To+1 {
-			all[last].To = max(all[last].To, p.To)
-		} else {
-			all = append(all, p)
-		}
-	}
-	return all
 }

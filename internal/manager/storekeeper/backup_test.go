@@ -50,3 +50,21 @@ func TestABackupAgesWhileItsShardsOrderIsNotKnown(t *testing.T) {
 		}
 	}
 }
+
+// The shard that is removed had the later base, so the other's gives instants that the store never had.
+func TestARemovedShardIsNoLossOfTheBackup(t *testing.T) {
+	t.Parallel()
+	plan, shards := kv.BackupPlan{Given: 1, Retention: time.Hour}, &kv.Map{Epoch: 1, Shards: [][]string{{"127.0.0.1:1"}, {"127.0.0.1:2"}}}
+	topology := &kv.Topology{Map: shards, Shards: []kv.Inspection{
+		{Backup: kv.BackupProgress{Plan: 1, Base: 10, Instant: 30}}, {Backup: kv.BackupProgress{Plan: 1, Base: 20, Instant: 30}},
+	}}
+	e := extent{}.follow(plan, topology, time.Time{})
+	shards.Shards[1], topology.Shards[1], topology.Shards[0].Backup.Instant = nil, kv.Inspection{Removed: true}, 40
+	e = e.follow(plan, topology, time.Time{})
+	for listed, held := range []kv.Period{{From: 20, To: 40}, {From: 35, To: 40}} {
+		topology.Shards[0].Extent = &kv.BackupExtent{Listed: kv.Instant(40 + listed), Held: []kv.Period{held}}
+		if e = e.follow(plan, topology, time.Time{}); (e.loss() != "") != (held.From > 20) {
+			t.Errorf("when the target holds %v, the notice is %q", held, e.loss())
+		}
+	}
+}
