@@ -73,6 +73,9 @@ func serve(cmd *cobra.Command, role pki.Role, port string, run func(*cobra.Comma
 			return err
 		}
 		defer lock.Close()
+		if err := checkUpgrade(cmd, enrol.Member{File: file, Path: *credential, Dir: *dir}, *listen); err != nil {
+			return err
+		}
 		listener, err := net.Listen("tcp", *listen)
 		if err != nil {
 			return fmt.Errorf("--listen: %w", err)
