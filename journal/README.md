@@ -47,6 +47,8 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [choosing-peers](choosing-peers.md) | Subsets of replicas, owners of keys, and when to dial |
 | [recursion](recursion.md) | A depth that costs a call nothing, stopping a fan-out, and deadlines that do not grow |
 | [stalled-calls](stalled-calls.md) | Finding hung, spinning and leaked calls from counters |
+| [task-ids](task-ids.md) | How a task that runs again gives its children the same IDs |
+| [transaction-contract](transaction-contract.md) | Why two mistakes in a transaction are a contract, and the rules that refused correct programs |
 | **The gateway** | |
 | [ledger](ledger.md) | Running an idempotency key once, in two writes |
 | [overlapped-claims](overlapped-claims.md) | Writing a key's claim and answer during the request's hops |
@@ -69,6 +71,8 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [overload-feeding](overload-feeding.md) | Clients that time out and dial again; one rule for recovery |
 | [route-quotas](route-quotas.md) | Limits for each route, and slow clients |
 | [settling-keys](settling-keys.md) | Letting a program answer a key that ended as unknown |
+| [uploads-are-whole-first](uploads-are-whole-first.md) | Why a POST over HTTP/1 waits for its whole body, and the quota of the disk that holds it |
+| [clients-own-resend](clients-own-resend.md) | What each client and proxy does with an early response, and why a resend without a key is a contract |
 | **Rollouts and control** | |
 | [scheduled-cut](scheduled-cut.md) | A cut at a set instant, against a barrier |
 | [rollout-simulation](rollout-simulation.md) | Testing leases and cuts under drifting clocks |
@@ -138,6 +142,12 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [store-turns](store-turns.md) | Taking turns on a hot key |
 | [hot-keys](hot-keys.md) | Guessing and combining a table's updates |
 | [pipelined-updates](pipelined-updates.md) | Sending an update before the last has committed |
+| [hidden-bytes](hidden-bytes.md) | Keeping or refusing the stored bytes that a writing version cannot see |
+| [derived-fields](derived-fields.md) | Why a field that is computed from others is the program's to keep |
+| [crash-marks](crash-marks.md) | A mark in the host's memory lets a crashed replica count while a zone is down; tokens expire |
+| [lost-majority-that-runs](lost-majority-that-runs.md) | Why `recover` must trust the operator that a majority is dead |
+| [backup-order](backup-order.md) | Offering only the instants across which the shards' order is known |
+| [backup-leaderships](backup-leaderships.md) | Telling a clone's commits from the original's |
 | **Operations** | |
 | [certificates](certificates.md) | Roles in certificates, and joining with a token |
 | [stopping-a-node](stopping-a-node.md) | Stopping without breaking a request |
@@ -146,6 +156,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [observing](observing.md) | Traces, metrics and a dashboard at little cost |
 | [request-ids](request-ids.md) | Why a request failed: a part on each machine, and a log that floods cannot empty |
 | [time-by-module](time-by-module.md) | Timing sampled requests along the calls that they wait for |
+| [settings-hidden-at-sinks](settings-hidden-at-sinks.md) | Where a setting's value is hidden, and what is left as it is |
 | **Checking** | |
 | [checker](checker.md) | Judging a run from many hosts, and sabotage that proves it can fail |
 | [load-generator](load-generator.md) | An open-loop client that never resends unseen |
