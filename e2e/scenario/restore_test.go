@@ -96,7 +96,7 @@ func (r *rig) restore(what, name string) error {
 	if what == "store" {
 		return r.try("restore", what, r.file(name), "--accept-data-loss")
 	}
-	return r.try("restore", what, r.file(name))
+	return r.try("restore", what, r.file(name), "--keep-config")
 }
 
 // restoreManagers returns once the restored build serves.
