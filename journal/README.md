@@ -157,6 +157,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [request-ids](request-ids.md) | Why a request failed: a part on each machine, and a log that floods cannot empty |
 | [time-by-module](time-by-module.md) | Timing sampled requests along the calls that they wait for |
 | [settings-hidden-at-sinks](settings-hidden-at-sinks.md) | Where a setting's value is hidden, and what is left as it is |
+| [earlier-releases](earlier-releases.md) | Refusing members and builds of v0.7.0 and older, and opening what they stored |
 | **Checking** | |
 | [checker](checker.md) | Judging a run from many hosts, and sabotage that proves it can fail |
 | [load-generator](load-generator.md) | An open-loop client that never resends unseen |
