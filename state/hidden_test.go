@@ -100,9 +100,13 @@ func TestBitsAndNamesThatAnOldVersionLacksAreKept(t *testing.T) {
 	expectError(t, change(old, passes, func(p *pass) { p.Grade += "!" }), "the field Grade")
 
 	later := statetest.NewTable[pass]("t")
-	must.Pass(t, change(store.Deploy(later).Context(), later, func(p *pass) { p.Uses++ }))
-	rolledBack := store.Deploy(passes).Context()
-	expectError(t, change(rolledBack, passes, func(p *pass) { p.Permits |= 2 }), "the field Permits")
+	reverted := store.Deploy(later).Context()
+	must.Pass(t, change(reverted, later, func(p *pass) { p.Uses++ }))
+	expectError(t, change(reverted, later, func(p *pass) { p.Permits |= 2 }), "the field Permits")
+	err := change(store.Deploy(passes).Context(), passes, func(p *pass) { p.Grade += "!" })
+	if expectError(t, err, "the field Grade"); errors.Is(err, placewell.ErrRefused) {
+		t.Errorf("no retry can succeed after a rollback, but got %v", err)
+	}
 	expectOfNewBuild(next, t, passes, pass{2, 5, "gold"})
 }
 
@@ -113,20 +117,38 @@ func TestAPutDoesNotReplaceAValueThatItsVersionCannotRead(t *testing.T) {
 	must.Pass(t, grades.Delete(old, "k"))
 }
 
-func TestOnlyTheNewestBuildIsTrustedToDropBytes(t *testing.T) {
+func TestOnlyTrustedMethodsDropBytes(t *testing.T) {
 	siteEncoding = jsonEncoding
-	store, _, _, _ := afterTheNewBuild(t, customer{Home: lisbon})
-	move := func(c *customer) { c.Home.city = "Porto" }
-	plain, trusted := statetest.NewTable[customer]("t"), statetest.NewTable[customer]("t", state.TrustMethods())
+	type member struct {
+		Visits  int
+		Home    site
+		Permits permits
+	}
+	store, _, _, _ := afterTheNewBuild(t, member{0, lisbon, 5})
+	move := func(m *member) { m.Home.city = "Porto" }
+	plain, trusted := statetest.NewTable[member]("t"), statetest.NewTable[member]("t", state.TrustMethods[site]())
 	err := change(store.Deploy(plain).Context(), plain, move)
 	if expectError(t, err, "state.TrustMethods"); errors.Is(err, placewell.ErrRefused) {
 		t.Errorf("no retry can succeed, but got %v", err)
 	}
-	draining := store.Deploy(trusted).Context()
-	newest := store.Deploy(trusted).Context()
-	expectError(t, change(draining, trusted, move), "the field Home")
-	must.Pass(t, change(newest, trusted, move))
-	expectOfNewBuild(newest, t, trusted, customer{Home: site{city: "Porto"}})
+	draining, newest := store.Deploy(trusted).Context(), store.Deploy(trusted).Context()
+	must.Pass(t, change(draining, trusted, func(m *member) { m.Visits++ }))
+	expectOfNewBuild(newest, t, trusted, member{1, lisbon, 5})
+	must.Pass(t, change(draining, trusted, move))
+	expectError(t, change(newest, trusted, func(m *member) { m.Permits++ }), "the field Permits")
+	expectOfNewBuild(newest, t, trusted, member{1, site{city: "Porto"}, 5})
+
+	expectError(t, store.Check(statetest.NewTable[member]("t", state.TrustMethods[*site]())), "*state_test.site", "no such type")
+}
+
+func TestAChangedValueIsNotTakenForOneThatWasRemoved(t *testing.T) {
+	siteEncoding = jsonEncoding
+	type commuter struct {
+		Home site
+		Work *site
+	}
+	_, commuters, old, _ := afterTheNewBuild(t, commuter{site{"Porto", "4000"}, &lisbon})
+	expectError(t, change(old, commuters, func(c *commuter) { c.Home.city, c.Work = "Lisbon", nil }), "the field Home")
 }
 
 func TestSweepsKeepWhatTheirMethodsDoNotRead(t *testing.T) {

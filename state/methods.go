@@ -1,13 +1,18 @@
 package state
 
-import "github.com/placewell/placewell/internal/agent/table"
+import (
+	"reflect"
 
-// TrustMethods says that this build's marshalling methods read all that is wanted of the stored values, so that
-// whatever they do not write back may be dropped. Give it to a table after you have removed a field from a type
-// that marshals itself, or have given that type a shorter encoding. Without it, such a value keeps its stored
-// bytes, and a write that changes it is refused.
+	"github.com/placewell/placewell/internal/agent/table"
+)
+
+// TrustMethods lets a write drop the stored bytes of a T that T's marshalling methods do not write back. Without it,
+// such a value keeps its stored bytes, and a write that changes it is refused. Give it to a table if the methods
+// drop bytes on purpose, as when T has lost a field, has a shorter encoding than before, or stores the time of each write.
 //
-// It has no effect while the build drains, or serves by a rollback, since a later build may have written the values.
-func TrustMethods() Option {
-	return func(o *table.Options) { o.TrustMethods = true }
+//	var Customers = state.NewTable[Customer]("customers", state.TrustMethods[Address]())
+//
+// From then on, only T's methods can keep what a later version adds to a value that this one changes.
+func TrustMethods[T any]() Option {
+	return func(o *table.Options) { o.Trusted = append(o.Trusted, reflect.TypeFor[T]()) }
 }

@@ -78,7 +78,7 @@ var respellsPorts bool
 
 // Without the option, nothing tells a new spelling from a default for a name that the build lacks.
 func TestAnUpdateThatChangesNothingStoresANewSpellingOfTrustedMethods(t *testing.T) {
-	for want, options := range map[portCode][]state.Option{{"lis"}: nil, {"LIS"}: {state.TrustMethods()}} {
+	for want, options := range map[portCode][]state.Option{{"lis"}: nil, {"LIS"}: {state.TrustMethods[portCode]()}} {
 		ports := statetest.NewTable[portCode]("ports", options...)
 		ctx := statetest.NewStore(t).Deploy(ports).Context()
 		must.Pass(t, ports.Put(ctx, "k", portCode{"lis"}))

@@ -18,7 +18,7 @@ import (
 
 // A cursor is a mark and then a position in base64. The position of a scan is the last page's last key, and that
 // of an index is the least that the next page may have. Programs hand cursors to their clients, so a position
-// that comes from a record is sealed. The secret lies in the store, and so lasts as long as any stored cursor.
+// that comes from a record is sealed. The secret lies in the store, so a backup has it along with the stored cursors.
 const (
 	sealedMark = "s"
 	// CursorAt has only what its caller gave it, and seals nothing. v0.8.0 and earlier sealed no cursor.

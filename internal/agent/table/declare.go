@@ -32,8 +32,8 @@ type Options struct {
 	Merges []Merge
 	// KeepFor, if set, is how long a record is kept after its last write.
 	KeepFor *time.Duration
-	// TrustMethods lets the newest build drop the stored bytes that marshalling methods do not write back.
-	TrustMethods bool
+	// Trusted has the types whose marshalling methods may drop the stored bytes that they do not write back.
+	Trusted []reflect.Type
 	// Private keeps the table out of Declared.
 	Private bool
 }
@@ -61,8 +61,8 @@ type Declaration struct {
 	// undefined has the indexes that defineIndexes has yet to add, under defining.
 	undefined []*Index
 	defining  sync.Mutex
-	// trustsMethods is Options.TrustMethods.
-	trustsMethods bool
+	// trusted is Options.Trusted.
+	trusted []reflect.Type
 }
 
 // Any is implemented by whatever embeds a *Declaration.
@@ -84,11 +84,11 @@ func Declare(name string, t reflect.Type, options Options) *Declaration {
 
 // declare is Declare for a table whose space has a prefix.
 func declare(prefix, name string, t reflect.Type, options Options) *Declaration {
-	d := &Declaration{schema: schema.Table{Name: prefix + name, Writable: 1}, trustsMethods: options.TrustMethods}
+	d := &Declaration{schema: schema.Table{Name: prefix + name, Writable: 1}}
 	if !validName.MatchString(name) {
 		d.err = errBadName
 	} else {
-		d.err = cmp.Or(d.addForms(t, options), d.setExpiry(options.KeepFor))
+		d.err = cmp.Or(d.addForms(t, options), d.setExpiry(options.KeepFor), d.trust(options.Trusted))
 	}
 	if !options.Private {
 		registry.Lock()

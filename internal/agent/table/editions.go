@@ -1,7 +1,6 @@
 package table
 
 import (
-	"bytes"
 	"fmt"
 	"reflect"
 	"slices"
@@ -27,7 +26,7 @@ func WithEditions(described []schema.Table) []schema.Table {
 func (d *Declaration) editions() (editions map[string]uint64) {
 	for _, f := range d.forms {
 		for _, p := range f.root.all() {
-			if !p.isMarshalled {
+			if !p.isMarshalled || slices.Contains(d.trusted, p.typ) {
 				continue
 			}
 			if editions == nil {
@@ -39,14 +38,11 @@ func (d *Declaration) editions() (editions map[string]uint64) {
 	return editions
 }
 
-// editionOf hashes what can be seen of a type's methods: the fields that they have to store, and what they write for its zero.
+// editionOf hashes what can be seen of a type's methods: the fields that they have to store, and how much they write for its zero.
+// The zero's bytes are left out, since they may hold a nonce or the time.
 func editionOf(t reflect.Type) uint64 {
-	encode := *encoders{}.of(t, "")
-	zero := blankOf(t, encode)
-	if !bytes.Equal(blankOf(t, encode), zero) {
-		zero = make([]byte, len(zero)) // Only its length is the same each time.
-	}
-	return xxhash.Sum64(appendLayout(zero, t, map[reflect.Type]bool{}))
+	zero := blankOf(t, *encoders{}.of(t, ""))
+	return xxhash.Sum64(appendLayout(fmt.Appendln(nil, len(zero)), t, map[reflect.Type]bool{}))
 }
 
 // appendLayout describes a type's memory, unexported fields included.
@@ -67,4 +63,18 @@ func appendLayout(buf []byte, t reflect.Type, seen map[reflect.Type]bool) []byte
 		buf = appendLayout(buf, t.Elem(), seen)
 	}
 	return buf
+}
+
+// trust sets d.trusted, once d has its forms.
+func (d *Declaration) trust(types []reflect.Type) error {
+	for _, t := range types {
+		holds := func(f *format) bool {
+			return slices.ContainsFunc(f.root.all(), func(p *part) bool { return p.isMarshalled && p.typ == t })
+		}
+		if !slices.ContainsFunc(d.forms, holds) {
+			return fmt.Errorf("state.TrustMethods names %s, but its records hold no such type that marshals itself", t)
+		}
+	}
+	d.trusted = types
+	return nil
 }

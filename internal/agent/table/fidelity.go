@@ -18,7 +18,7 @@ type fidelity int
 const (
 	// faithful means that all of them are there, perhaps in another order or beside more.
 	faithful fidelity = iota
-	// altered means that something else stands for some of them. That may be a newer spelling, or a default for what was not understood.
+	// altered means that something else stands for some of them. That may be a newer format, or a default for what was not understood.
 	// A value that the build cannot read counts too. No program can have changed that, so a Put means to replace it.
 	altered
 	// lossy means that some are gone.
@@ -207,7 +207,10 @@ func readAgain(p *part, stored []byte) *reading {
 	case bytes.Equal(r.again, stored):
 		r.fidelity = faithful
 	case r.again != nil:
-		r.fidelity = compareItems(stored, r.again)
+		// A format that has gained a field is longer. Nothing else explains other bytes in the place of the stored ones.
+		if r.fidelity = compareItems(stored, r.again); r.fidelity == altered && len(r.again) <= len(stored) {
+			r.fidelity = lossy
+		}
 	}
 	return r
 }

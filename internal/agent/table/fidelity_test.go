@@ -62,13 +62,13 @@ func TestAnyBytesAreFaithfulToThemselves(t *testing.T) {
 	}
 }
 
-// A numbered writes the number of its format first.
-type numbered struct{ byte }
+// A growing writes as many fields as its build has.
+type growing struct{}
 
-var numberedFormat byte
+var growingFields int
 
-func (n numbered) MarshalBinary() ([]byte, error) { return []byte{numberedFormat, n.byte}, nil }
-func (*numbered) UnmarshalBinary([]byte) error    { return nil }
+func (growing) MarshalBinary() ([]byte, error) { return make([]byte, growingFields), nil }
+func (*growing) UnmarshalBinary([]byte) error  { return nil }
 
 func TestAnEditionFollowsATypesFieldsAndItsZero(t *testing.T) {
 	layouts := map[string]bool{}
@@ -87,9 +87,9 @@ func TestAnEditionFollowsATypesFieldsAndItsZero(t *testing.T) {
 	if len(layouts) != 2 {
 		t.Error("an added field left the layout as it was")
 	}
-	before := editionOf(reflect.TypeFor[numbered]())
-	numberedFormat++
-	if editionOf(reflect.TypeFor[numbered]()) == before {
+	before := editionOf(reflect.TypeFor[growing]())
+	growingFields++
+	if editionOf(reflect.TypeFor[growing]()) == before {
 		t.Error("another format left the edition as it was")
 	}
 	if first, second := editionOf(reflect.TypeFor[sealed]()), editionOf(reflect.TypeFor[sealed]()); first != second {

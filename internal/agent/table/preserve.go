@@ -23,8 +23,9 @@ const maxDeepClasses = 256
 type preserver struct {
 	old, next outline
 	labeller
-	use    schema.Use
-	number uint64
+	use     schema.Use
+	trusted []reflect.Type
+	number  uint64
 	// converts is set if next has another schema. A holder that it lacks may then have become anything.
 	converts bool
 	// readings has the stored values that the write should not simply marshal again.
@@ -45,17 +46,15 @@ func (d *Declaration) preserve(s stored, use schema.Use, to int, data []byte) ([
 	if err != nil {
 		return nil, err
 	}
-	p := preserver{labeller: labeller{}, use: use, number: from.Number, converts: to != s.place}
+	p := preserver{labeller: labeller{}, use: use, trusted: d.trusted, number: from.Number, converts: to != s.place}
 	var oldErr, nextErr error
 	p.old, oldErr = outlineOf(from.root, old, erased)
 	p.next, nextErr = outlineOf(d.forms[to].root, data, nil)
 	if err := errors.Join(oldErr, nextErr); err != nil {
 		return nil, fmt.Errorf("%w: %w", errCorrupt, err)
 	}
-	if !d.trustsMethods || use.Superseded {
-		p.readOld()
-	}
-	if len(p.readings) == 0 && s.unknown == "" {
+	p.readOld()
+	if len(p.readings) == 0 && p.hasEveryRest() {
 		return data, nil
 	}
 	p.classify()
@@ -72,7 +71,7 @@ type spelling struct {
 	data string
 }
 
-// readOld fills readings. Only the newest build gives an unchanged value a new spelling, and only one that has all of the old.
+// readOld fills readings. Only the newest build gives an unchanged value a new spelling, which must have all of the old or be trusted.
 func (p *preserver) readOld() {
 	written := map[spelling]bool{}
 	for _, n := range p.next.marshalled {
@@ -80,7 +79,8 @@ func (p *preserver) readOld() {
 	}
 	p.readings = map[*node]*reading{}
 	for _, n := range p.old.marshalled {
-		if n.data == nil || written[spelling{n.typ, string(n.data)}] {
+		isTrusted := slices.Contains(p.trusted, n.typ)
+		if n.data == nil || written[spelling{n.typ, string(n.data)}] || isTrusted && !p.use.Superseded {
 			continue
 		}
 		r := readAgain(n.part, n.data)
@@ -91,10 +91,29 @@ func (p *preserver) readOld() {
 	}
 }
 
-// mayReplace reports whether a write may change a value. Bytes that are only altered are taken for an earlier
-// spelling, unless a later build may have written them. The newest build's author has seen every earlier one.
-func (p *preserver) mayReplace(r *reading) bool {
-	return r == nil || r.fidelity == faithful || r.fidelity == altered && !p.use.Superseded || r.variesAlike(marshalSamples)
+// hasEveryRest reports whether each stored Rest is in the next value too, as after most writes.
+func (p *preserver) hasEveryRest() bool {
+	copies := map[string]int{}
+	for _, n := range p.next.carriers {
+		copies[string(appendStruct(nil, n.unknown))]++
+	}
+	for _, n := range p.old.carriers {
+		rest := string(appendStruct(nil, n.unknown))
+		if copies[rest]--; copies[rest] < 0 && len(n.unknown) > 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// mayReplace reports whether a write may change a stored value. The newest build takes bytes
+// that it only alters for an earlier format. Any other may have met a later one.
+func (p *preserver) mayReplace(n *node) bool {
+	r := p.readings[n]
+	if r == nil || r.fidelity == faithful || slices.Contains(p.trusted, n.typ) {
+		return true
+	}
+	return r.fidelity == altered && !p.use.Superseded || r.variesAlike(marshalSamples)
 }
 
 // classify gives each holder its class.
@@ -203,6 +222,11 @@ func (p *preserver) readsAsAbsent(path string, value []byte) bool {
 	return value[0] == cborNull || isZeroItem(value) && slices.Contains(p.use.Plain[p.number], path)
 }
 
+// isRemovable reports whether a node lies in a list, a map or a pointer. Any other is in every value of the table.
+func (n *node) isRemovable() bool {
+	return n.parent != nil && (n.parent.elem != nil || n.parent.isRemovable())
+}
+
 func (n *node) isInKey() bool {
 	return n.parent != nil && (n.part == n.parent.keys || n.parent.isInKey())
 }
@@ -252,9 +276,9 @@ func (p *preserver) keepMarshalled() (map[*node][]byte, error) {
 		added[n.typ] = true
 	}
 	for _, n := range m.old {
-		if isRemoved := !added[n.typ] && !p.converts; !isRemoved && !p.mayReplace(p.readings[n]) {
+		if isRemoved := n.isRemovable() && !added[n.typ] && !p.converts; !isRemoved && !p.mayReplace(n) {
 			return nil, p.refuse("%s holds bytes that this version's methods of %s do not write back, and the write would drop them; "+
-				"leave that value unchanged, or see state.TrustMethods", n.described(), n.typ)
+				"leave that value unchanged, or give the table state.TrustMethods if those bytes are not wanted", n.described(), n.typ)
 		}
 	}
 	return kept, nil
@@ -263,7 +287,7 @@ func (p *preserver) keepMarshalled() (map[*node][]byte, error) {
 // refuse gives a refusal if a later version may take the retry.
 func (p *preserver) refuse(format string, args ...any) error {
 	format = "nothing was written, because " + format
-	if p.use.Superseded {
+	if p.use.Draining {
 		return outcome.Refused(format, args...)
 	}
 	return fmt.Errorf(format, args...)

@@ -10,26 +10,17 @@ import (
 // A write is refused if it would drop stored bytes that its version does not understand. This file tells
 // a version what it needs to know of the others for that, and tells the operator when it can happen.
 
-// beside returns r's uses with Superseded and Plain.
+// beside returns r's uses with Superseded, Draining and Plain.
 func (c *Catalog) beside(r Release, uses map[string]Use) map[string]Use {
+	draining := slices.ContainsFunc(c.Releases, func(later Release) bool { return later.Version > r.Version && later.Phase != Admitted })
 	uses = maps.Clone(uses)
 	for _, t := range r.Tables {
 		if use, ok := uses[t.Name]; ok {
-			use.Superseded, use.Plain = c.supersedes(r, t), c.plain(t)
+			use.Superseded, use.Draining, use.Plain = draining || r.Rollback, draining, c.plain(t)
 			uses[t.Name] = use
 		}
 	}
 	return uses
-}
-
-// supersedes reports whether a later build than r's may have written t. A build whose methods are seen to
-// differ counts from its admission, so that even a process which is slow to hear of the cut knows.
-func (c *Catalog) supersedes(r Release, t Table) bool {
-	return r.Rollback || slices.ContainsFunc(c.Releases, func(later Release) bool {
-		other, declares := later.table(t.Name)
-		mayWrite := later.Phase != Admitted || len(changedEditions(t, other)) > 0
-		return later.Version > r.Version && declares && mayWrite
-	})
 }
 
 // changedEditions names the types that both tables have, in different editions.

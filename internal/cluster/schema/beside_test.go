@@ -30,12 +30,8 @@ func TestAVersionIsSupersededOnceALaterBuildMayWrite(t *testing.T) {
 		}
 	}
 	cutTo(t, &c, 1, ordersWith(1), Consent{})
-	must.Pass(t, c.Admit(2, ordersWith(1), Consent{}))
-	expect(1, false, "while the same methods start")
-	must.Pass(t, c.Admit(3, ordersWith(2), Consent{}))
-	expect(1, true, "while other methods start")
-	c.Drop(3)
-	expect(1, false, "once those are dropped")
+	must.Pass(t, c.Admit(2, ordersWith(2), Consent{}))
+	expect(1, false, "while the next version starts")
 	cutTo(t, &c, 4, ordersWith(1), Consent{})
 	expect(1, true, "after a cut")
 	expect(4, false, "after a cut")

@@ -27,6 +27,8 @@ type Use struct {
 
 	// Superseded is set if records may hold what a later build's marshalling methods wrote.
 	Superseded bool `cbor:",omitempty"`
+	// Draining is set if a later version serves, and so would be given a retry.
+	Draining bool `cbor:",omitempty"`
 	// Plain has, by the number of a schema, the fields that the version lacks and whose zero reads like no field.
 	Plain map[uint64][]string `cbor:",omitempty"`
 }
