@@ -15,5 +15,6 @@ A model read each thing that the managers push to shards and nodes, and asked wh
 | Drains | A later drain is forgotten, and an earlier one returns. That moves modules, and deletes nothing. | |
 | Builds and settings | The log's build is deployed again. Later binaries are dropped from the caches, and must be deployed again with their settings. | |
 
-Two windows are left. The shards' copy of a table's limit follows the log by up to a second, so managers that are lost within a second of a deploy that lengthened it bring the shorter one back.
+Two windows were left. The shards' copy of a table's limit followed the log by up to a second, so managers that were lost within a second of a deploy that lengthened it brought the shorter one back.
+That one [has been closed](bugs/older-managers-apply-shorter-expiry.md).
 Restored managers also accept a revoked credential until a member has told them of it.

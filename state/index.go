@@ -27,6 +27,7 @@ type IndexOption func(*table.IndexOptions)
 //
 // Every write keeps the table's indexes up to date, atomically. An index that is added to a deployed
 // table, or whose definition changes, is filled in the background and cannot be read until then.
+// A version that lacks a field does not update it, so an index by a field that you compute from others can go stale.
 func NewIndex[G, T any](t *Table[T], field string, options ...IndexOption) *Index[G, T] {
 	gathered := table.IndexOptions{Group: field}
 	for _, option := range options {
@@ -47,14 +48,14 @@ func Descending(field string) IndexOption {
 
 // SameSince says that no conversion from the schema of the given Number on changes the types or values of the
 // index's fields. The index then stays readable when the table's Number rises. Otherwise it is filled again,
-// after each deploy until every record has been converted.
+// after each deploy until every record has been converted, and each of those deploys needs the operator's consent.
 func SameSince(number uint64) IndexOption {
 	return func(o *table.IndexOptions) { o.SameSince = &number }
 }
 
 // StableMethods says that the marshalling methods of the index's fields read and write each value alike in all builds that
 // give the same edition. Begin with 0, and give a new edition whenever they change. Without it, each deploy fills the index
-// again if a field has such methods, other than a time or a well-known identifier.
+// again if a field has such methods, other than a time or a well-known identifier, and so needs the operator's consent.
 func StableMethods(edition uint64) IndexOption {
 	return func(o *table.IndexOptions) { o.Methods = &edition }
 }

@@ -74,7 +74,7 @@ func (t *Table[T]) Insert(ctx context.Context, key string, value T) error {
 }
 
 // Put sets the value of key. Like Update, it keeps the fields that only another
-// version declares. Delete removes those too.
+// version declares, and fails if it cannot. Delete removes those too.
 func (t *Table[T]) Put(ctx context.Context, key string, value T) error {
 	return table.Put(agent.Lasting(ctx), t.declaration, key, value)
 }

@@ -23,3 +23,7 @@
   later ones.
 
 The new tests passed 20 times under the race detector on busy cores.
+
+**Reported again, and not real.** A model that read [the first check](../check-older-managers.md) took its window of one second for open at v0.8.0, and proposed that the cut wait for the shards.
+It does already. The tests above lose the managers at the very cut, and passed three times in three. With both waits taken out of `seals.go`, three of them failed.
+That entry's last paragraph was out of date, and now says so. No code changed.

@@ -1,0 +1,60 @@
+# A write keeps what its version cannot see, or is refused
+
+**The problem.** [A record has one form](one-form.md), and a version carries the fields that it does not declare. Two kinds of stored bytes escaped that. A type with its own marshalling methods was
+marshalled afresh by every write, so an `Update` of another field dropped what a later build had put inside it. And a struct that the program built anew had an empty `Rest`.
+A model reviewing the known issues showed both on real processes, in a plain deploy.
+
+**The rule.** Before a write, the stored value and its successor are compared. Each holder of hidden bytes is kept, or is removed, or the write is refused. It counts as removed only if the
+write has no new holder of its type, since a changed or rebuilt holder looks just like one that went and one that came. All writes, sweeps and conversions pass through the one function that checks this.
+
+## Which bytes does a build not understand?
+
+The runtime can only have the build read the stored bytes and write them again. The options were argued, and only the last two were built.
+
+| Option | Result |
+| --- | --- |
+| Refuse unless the bytes come back the same | It is sound, but refuses for good a new build that adds a field and meets an old record. It also refuses gob, whose numbers for types differ between processes, maps in any order, and nonces. |
+| Keep the bytes of an untouched value, and let any change through | It ends the case that was found, and loses the zip code as soon as the old version changes the city. |
+| Flip each byte, and see whether the methods notice | It takes quadratic time, and feeds garbage to the program's code. |
+| Store with each value which build wrote it | It costs every value some bytes and a new format. It does not tell a build that reverts a change from one that adds a field, since both are later. |
+| Compare the content, and let the newest build replace any bytes that do not get shorter | Built first. A model that tested it deployed a revert, which dropped a bit of a set of flags. |
+| The same, but only bytes that get longer | Chosen. `state.TrustMethods` says that a type drops bytes on purpose. |
+
+Content means a permutation, a prefix, or the members of JSON and CBOR and the values of gob. Those cover the usual ways of writing such methods with no word from the program.
+
+**What cannot be told.** A build that writes more, and other, bytes for a stored value may have a later format or a longer default for a name that it lacks. A version that drains or serves by a rollback is
+refused. The newest is believed, since otherwise no format with a version byte could gain a field. So a revert can lose such a name, if it changes the value that holds it.
+Methods that pad and encrypt hide a loss within the padding. A copy under another key has only what the build read, as it lacks the record's undeclared fields. The manual says all three.
+
+**What is refused, though it is right.** A type that stores the time in seconds, or drops old entries as it reads them, looks like one that lacks a field. It needs `TrustMethods`.
+The option was first for a whole table, and had no effect in a rollback. The tester showed that a rollback was then an outage for such a type. Now it names one type, and always holds.
+
+## Which holder is which?
+
+Holders are matched by their place, then by the element around them, then anywhere. An element is known by what the program sees of it, and not by its index, so a list can be sorted.
+Stored values that look alike and hide different bytes match only in order, and only if none came or went. A value that equals one which was read is taken for that one. So a new element with the same city
+as a removed one gets its zip code, since the same write results from renaming the element in place.
+
+A write that removes one struct and adds another is refused while the first hides a field. A marker for "this one is new" was rejected, since two writes in a transaction say the same with no new name.
+The catalog tells each version which undeclared fields are plain, so that a zero in one does not count. Otherwise every line that the new version had written would be frozen after a rollback.
+
+## The warning
+
+`deploy` warns if a struct with a `Rest` gains or lacks a field, and if a marshalled type's Go fields or the length of its zero have changed. The zero's bytes were hashed at first, and a type with a time in it warned at every deploy.
+To warn whenever the binary differs would be true and useless. Only the process that describes a binary marshals the zero, since the methods may expect a module to be open.
+
+## Cost and tests
+
+These are the least of five `Update`s over a store in memory, on a busy host. Each element has a `Rest` and a marshalled value. A table with neither does none of this work.
+
+| Elements | Before | Now, with nothing hidden | Now, with bytes hidden in each |
+| --- | --- | --- | --- |
+| 10 | 0.05 ms | 0.12 ms | 0.31 ms |
+| 1,000 | 4 ms | 10 ms | 38 ms |
+| 20,000 | 60 ms | 150 ms | 710 ms |
+
+`TestAWriteKeepsWhatItsVersionCannotSeeOrIsRefused` makes 27 kinds of edit to seeded records in eight encodings, by `Update` and `Put`, in and out of transactions, as a draining version, a rollback and a later build.
+The record must equal a model's, and 15 of the edits may not be refused. It and nine other tests of `state` fail without the check.
+
+Two tests were outdated. `TestNothingIsLostOrMisreadOverRandomHistories` replaced elements in one write. It now requires that a refused write did remove an element, repeats it as two writes, and checks the same model.
+`TestAnUpdateThatChangesNothingStoresANewSpelling` now shows that this needs `TrustMethods`, and that the stored spelling stays without it.
