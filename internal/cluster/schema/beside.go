@@ -63,6 +63,7 @@ func inRests(f Form, fields []Field) []Field {
 }
 
 // Warnings describes the changes, from the tables that served last, for which a write of either version may be refused.
+// It also names each copy of a table that has outlived an erasure.
 func (c *Catalog) Warnings(tables []Table, erase []FieldName) (warnings []string) {
 	for _, t := range tables {
 		last, _ := c.last(t.Name)
@@ -85,6 +86,11 @@ func (c *Catalog) Warnings(tables []Table, erase []FieldName) (warnings []string
 						"until a deploy has --erase %s", describe(removed.Path), name)
 				}
 			}
+		}
+	}
+	for _, table := range slices.Sorted(maps.Keys(c.Held)) {
+		if holds := c.returnedCopy(table); holds != "" {
+			warnings = append(warnings, fmt.Sprintf("table %q: %s", table, holds))
 		}
 	}
 	return warnings

@@ -72,8 +72,8 @@ func (c *Catalog) noteCopies(r Release) {
 
 // checkCopies refuses to erase a field from only some of its places, since a copy would bring it back.
 func (c *Catalog) checkCopies(tables []Table, erase []FieldName) error {
-	if len(erase) == 0 {
-		return nil
+	if err := c.checkReturnedCopies(tables); err != nil || len(erase) == 0 {
+		return err
 	}
 	var left []string
 	places := c.places(tables)

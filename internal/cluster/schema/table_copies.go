@@ -49,6 +49,33 @@ func (c *Catalog) checkTableCopies(tables []Table, erase []FieldName) error {
 	return nil
 }
 
+// A restore of the store can bring back a copy that was deleted for an erasure.
+
+// returnedCopy says what a copy that no version has declared still holds of the fields that were erased from its origin, or returns "".
+func (c *Catalog) returnedCopy(table string) string {
+	h := c.Histories[table]
+	if _, declared := c.last(table); declared || h.CopyOf == "" {
+		return ""
+	}
+	for _, e := range c.Histories[h.CopyOf].Erasures {
+		if !slices.Contains(h.Erasures, e) && c.mayHold(table, e, true) {
+			return fmt.Sprintf("it is a copy of %s from before %s was erased, and may hold its values; delete it with `placewell tables delete %s`",
+				h.CopyOf, describe(e.Path), table)
+		}
+	}
+	return ""
+}
+
+// checkReturnedCopies refuses a build that would read erased values from such a copy.
+func (c *Catalog) checkReturnedCopies(tables []Table) error {
+	return eachTable(tables, func(t Table) error {
+		if holds := c.returnedCopy(t.Name); holds != "" {
+			return fmt.Errorf("%w: %s", ErrRemoved, holds)
+		}
+		return nil
+	})
+}
+
 // isCopyOf also follows a copy of a copy. Names can be used again, so the origins may form a cycle.
 func (c *Catalog) isCopyOf(table, source string) bool {
 	for range c.Histories {

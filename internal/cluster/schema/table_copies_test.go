@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -42,6 +43,18 @@ func TestAFieldIsNotErasedWhileACopyOfItsTableKeepsIt(t *testing.T) {
 	cutTo(t, c, 3, both, Consent{})
 	expectRefusal(c, both, "with a copy that the build declares")
 	must.Pass(t, c.Check(both, Consent{Erase: append(erase.Erase, FieldName{"before", "Note"})}))
+
+	c = copied("orders", note)
+	held := c.Held["before"]
+	delete(c.Held, "before") // The operator deletes it, and later restores the store to a time at which it had records.
+	cutTo(t, c, 3, ordersWith(1), erase)
+	c.Held["before"] = held
+	if err := c.Check(both, Consent{}); !errors.Is(err, ErrRemoved) {
+		t.Errorf("a build that declares the copy which has returned got %v", err)
+	}
+	if warned := strings.Join(c.Warnings(ordersWith(1), nil), ""); !strings.Contains(warned, "tables delete before") {
+		t.Errorf("any other build is warned %q", warned)
+	}
 
 	c = copied("orders") // It is from before the field was added.
 	must.Pass(t, c.Admit(3, ordersWith(1), erase))
