@@ -148,6 +148,8 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [lost-majority-that-runs](lost-majority-that-runs.md) | Why `recover` must trust the operator that a majority is dead |
 | [backup-order](backup-order.md) | Offering only the instants across which the shards' order is known |
 | [backup-leaderships](backup-leaderships.md) | Telling a clone's commits from the original's |
+| [silent-machines](silent-machines.md) | A restarted shard waits one lease for its witnesses; why most disks must keep what they synced, and the price of doing without that |
+| [postgres-standbys](postgres-standbys.md) | Recording the synchronous standbys, and resuming older files only in a new cluster |
 | **Operations** | |
 | [certificates](certificates.md) | Roles in certificates, and joining with a token |
 | [stopping-a-node](stopping-a-node.md) | Stopping without breaking a request |
