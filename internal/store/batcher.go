@@ -171,7 +171,7 @@ func (s *server) runReads(ctx context.Context) {
 			began, jobs := time.Now(), s.reads.take([]*job{first}, s.readLimit.get())
 			err := s.viewRecords(ctx, requestsOf(jobs), func(v *shard.View) {
 				for _, j := range jobs {
-					if j.err = checkShard(j.ctx, v, j.request.Epoch); j.err == nil {
+					if j.err = checkShard(j.ctx, v); j.err == nil {
 						j.answer, j.mark = v.Get(&j.request), v.MarkForClients()
 					}
 				}
@@ -243,7 +243,7 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 	for left = jobs; len(left) > 0 && batch.Room(); left = left[1:] {
 		j := left[0]
 		batch.After(j.request.Instant)
-		switch misdirected := checkShard(j.ctx, batch.View, j.request.Epoch); {
+		switch misdirected := checkShard(j.ctx, batch.View); {
 		case j.ctx.Err() != nil:
 			j.end(errGone)
 		case j.request.Late():

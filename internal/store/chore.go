@@ -28,7 +28,7 @@ func (s *server) tend(ctx context.Context, _ uint16, request, reply []byte) (_ [
 	page, answer := chore.Page, kv.Answer{}
 	var overdue bool
 	if chore.KeepFor > 0 {
-		err = s.scanInTurn(ctx, page.Next.Epoch, func(v *shard.View) {
+		err = s.scanInTurn(ctx, func(v *shard.View) {
 			page, answer = v.Expiring(&chore)
 			overdue = v.Overdue(chore, page)
 		})

@@ -17,16 +17,7 @@ import (
 
 // checkShard refuses a call that names another shard than v shows. Empty rows pass, since they own no
 // slot and take no record until they are set up. So does the server's own work, whose ctx is no call's.
-//
-// A client of v0.6.0 names no shard. It reads and writes slots, which a shard that does not own them turns
-// away, and epoch is that of its map. It is refused by the shards of a store that its own has replaced.
-func checkShard(ctx context.Context, v *shard.View, epoch uint64) error {
-	has, client := v.Settings(), kv.Map{Epoch: epoch}
-	if err := checkID(ctx, has.ID()); err != nil || has.Map == nil || client.Store() <= has.Map.Store() {
-		return err
-	}
-	return outcome.Refused("this server holds %v, and the call is for store %d", has.ID(), client.Store())
-}
+func checkShard(ctx context.Context, v *shard.View) error { return checkID(ctx, v.Settings().ID()) }
 
 func checkID(ctx context.Context, held kv.ShardID) error {
 	switch named := kv.ShardID(rpc.GroupOf(ctx)); {
@@ -42,7 +33,7 @@ func checkID(ctx context.Context, held kv.ShardID) error {
 func (s *server) view(ctx context.Context, requests []*kv.Request, read func(*shard.View)) error {
 	var misdirected error
 	err := s.viewAnyShard(ctx, requests, func(v *shard.View) {
-		if misdirected = checkShard(ctx, v, 0); misdirected == nil {
+		if misdirected = checkShard(ctx, v); misdirected == nil {
 			read(v)
 		}
 	})

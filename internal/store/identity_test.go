@@ -151,23 +151,6 @@ func TestAServerDoesNoWorkThatNamesAnotherShard(t *testing.T) {
 	wantContents(t, c.store(), "s", nil)
 }
 
-// A client of v0.6.0 names no shard, so only its requests show whom they are for.
-func TestAServerChecksTheWorkOfAClientThatNamesNoShard(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t)
-	c.addShard(1, "")
-	second := c.addShard(1, "")[0]
-	pool := kv.NewPool(c.dialer(pki.Store, clientHost))
-	defer pool.Close()
-	conn := must.Have(pool.Get(t.Context(), second.config.Address))(t)
-	read := kv.Request{Epoch: c.shards.Epoch, Write: kv.Write{Key: kv.Key{Space: "s", Name: movingName(2)}}}
-	must.Have(conn.Call(t.Context(), kv.OpGet, read.Append(nil), nil))(t)
-	read.Epoch += 1 << 32
-	if _, err := conn.Call(t.Context(), kv.OpGet, read.Append(nil), nil); err == nil || !strings.Contains(err.Error(), "the call is for store 1") {
-		t.Errorf("a read of a later store gave %v", err)
-	}
-}
-
 func TestAShardIsFoundPastAnAddressThatAnotherHasTaken(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)

@@ -56,7 +56,7 @@ func (s *server) list(ctx context.Context, _ uint16, request, reply []byte) ([]b
 	}
 	var answer kv.Answer
 	var locked []kv.Key
-	err := s.scanInTurn(ctx, listing.Epoch, func(v *shard.View) {
+	err := s.scanInTurn(ctx, func(v *shard.View) {
 		answer = v.List(listing)
 		if answer.Status == kv.OK {
 			answer.Revision = kv.ListedIn(v.Settings().Generation)
@@ -77,13 +77,13 @@ func (s *server) list(ctx context.Context, _ uint16, request, reply []byte) ([]b
 	return answer.Append(reply), nil
 }
 
-// scanInTurn is viewRecords for a scan by a client whose map has the given epoch.
-func (s *server) scanInTurn(ctx context.Context, epoch uint64, scan func(*shard.View)) error {
+// scanInTurn is viewRecords for a scan, which takes turns with the others.
+func (s *server) scanInTurn(ctx context.Context, scan func(*shard.View)) error {
 	var misdirected, failure error
 	err := s.listTurn.take(ctx, func() (rest time.Duration) {
 		failure = s.viewRecords(ctx, nil, func(v *shard.View) {
 			began := time.Now()
-			misdirected = checkShard(ctx, v, epoch)
+			misdirected = checkShard(ctx, v)
 			scan(v)
 			rest = min(listRest*time.Since(began), longestListRest)
 		})

@@ -179,7 +179,7 @@ func (w *lockWaits) watch(ctx context.Context, key kv.Key) {
 		}
 		for _, j := range w.take(key, func(j *job) bool { return closing || time.Since(j.blockedAt) >= maxWait }) {
 			if !j.request.Waits {
-				j.err = kv.ErrBlocked // Its client may not know the status.
+				j.err = kv.ErrBlocked // It has no Instant, and did not ask for the status.
 			}
 			j.end(nil)
 		}

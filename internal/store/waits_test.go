@@ -16,8 +16,8 @@ import (
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
-// A client of v0.6.0 sets no new flag, cannot parse a new status, and repeats what is refused.
-func TestAnOldClientIsRefusedUntilAnIntentIsResolved(t *testing.T) {
+// A client sends no instant to a follower that has named none, and repeats what is refused.
+func TestARequestWithNoInstantIsRefusedUntilAnIntentIsResolved(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
 	address := c.addShard(1, "")[0].config.Address
@@ -28,19 +28,19 @@ func TestAnOldClientIsRefusedUntilAnIntentIsResolved(t *testing.T) {
 	x := begin(t, c.store())
 	x.put("committed", key)
 	for _, op := range []uint16{kv.OpGet, kv.OpSwap} {
-		if answer, err := callAsOld(t, conn, op, key); !errors.Is(err, outcome.ErrRefused) {
+		if answer, err := callWithNoInstant(t, conn, op, key); !errors.Is(err, outcome.ErrRefused) {
 			t.Fatalf("operation %d on a locked key gave %+v, %v", op, answer, err)
 		}
 	}
 	must.Pass(t, x.commit())
 	for op, status := range map[uint16]kv.Status{kv.OpGet: kv.OK, kv.OpSwap: kv.Lost} {
-		if answer := must.Have(callAsOld(t, conn, op, key))(t); answer.Status != status || string(answer.Value) != "committed" {
+		if answer := must.Have(callWithNoInstant(t, conn, op, key))(t); answer.Status != status || string(answer.Value) != "committed" {
 			t.Errorf("operation %d gave %+v", op, answer)
 		}
 	}
 }
 
-func callAsOld(t *testing.T, conn *rpc.Conn, op uint16, key kv.Key) (answer kv.Answer, _ error) {
+func callWithNoInstant(t *testing.T, conn *rpc.Conn, op uint16, key kv.Key) (answer kv.Answer, _ error) {
 	request := kv.Request{Ticket: kv.Ticket{Client: 1}, Write: kv.Write{Key: key}}
 	reply, err := conn.Call(t.Context(), op, request.Append(nil), nil)
 	if err != nil {

@@ -13,7 +13,7 @@ import (
 )
 
 // A time is stored as text in RFC 3339, which has its instant and its offset. The name of its zone
-// is in tags before that text, which builds of v0.6.0 pass over, so they can still read the time.
+// is in tags before that text.
 // Each tag's number is a byte for the kind of zone, and seven bytes of the name, filled with zeros.
 const (
 	zoneOfDatabase, zoneOfOffset = 0x7a, 0x7b

@@ -14,7 +14,7 @@ type ShardID uint64
 
 // These are given in place of a shard's ID.
 const (
-	// Unnamed is the ID of empty rows. Clients of v0.6.0 name no shard, so it is also theirs.
+	// Unnamed is the ID of empty rows. Work that is no call names it too.
 	Unnamed ShardID = 0
 	// ServerOnly is given by a caller that asks a server about itself. No shard has it.
 	ServerOnly ShardID = MaxShards + 1

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 )
 
 // ErrOtherGeneration ends work of several steps, since what its earlier steps read or wrote may be gone.
@@ -45,7 +44,7 @@ type scanStart struct {
 	listedIn uint64
 }
 
-// ListedIn returns the Revision of an answer to OpList that was read in a generation. A server of v0.7.0 gives 0.
+// ListedIn returns the Revision of an answer to OpList that was read in a generation. It is never 0.
 func ListedIn(generation uint64) uint64 { return generation + 1 }
 
 // checkScan fails if the shard of a scan's first page has left its generation. Other shards may differ from it
@@ -55,12 +54,11 @@ func (c *Client) checkScan(ctx context.Context, from Listing, listedIn uint64) (
 	if start.listedIn == 0 {
 		return scanStart{from.Slot, listedIn}, nil
 	}
-	unchanged := []uint64{0, start.listedIn}
-	if slices.Contains(unchanged, listedIn) {
+	if listedIn == start.listedIn {
 		return start, nil
 	}
 	again, err := c.list(ctx, Listing{From: Key{Space: from.From.Space}, Slot: start.slot})
-	if err == nil && !slices.Contains(unchanged, again.Revision) {
+	if err == nil && again.Revision != start.listedIn {
 		err = fmt.Errorf("store: %w", ErrOtherGeneration)
 	}
 	return start, err

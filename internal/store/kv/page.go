@@ -65,7 +65,7 @@ func readListing(in *field.Reader) Listing {
 func (p *Page) Append(buf []byte) []byte {
 	buf = p.Next.Append(buf)
 	for _, e := range p.Entries {
-		// Parts go first, as a record with no name and no revision. A reader of v0.6.0 refuses that.
+		// Parts go first, as a record with no name and no revision.
 		if len(e.Parts) > 0 {
 			buf = Record{Value: e.Parts}.append(field.AppendBytes(buf, ""))
 		}

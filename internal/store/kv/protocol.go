@@ -138,7 +138,7 @@ type Request struct {
 	// Step, if set, says what to do with the Write.
 	Step *Step
 	// A request that meets a lock is Blocked at once, unless it Waits for a while first. One
-	// with no Instant waits and is then refused, since a client of v0.6.0 knows no such status.
+	// with no Instant waits and is then refused.
 	Waits bool
 	// Witnesses asks for a Mark in the answer.
 	Witnesses bool

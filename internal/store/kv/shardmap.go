@@ -30,7 +30,7 @@ type Map struct {
 	// Moving is set while slots are on their way from the last layout to this one.
 	Moving bool
 	// Rearranged counts the layouts that did not add a shard. From the first, Runs lists every slot in order.
-	// Until then the slots follow from the number of shards, which is all that v0.6.0 can read.
+	// Until then the slots follow from the number of shards.
 	Rearranged int   `cbor:",omitempty" json:",omitempty"`
 	Runs       []Run `cbor:",omitempty" json:",omitempty"`
 }

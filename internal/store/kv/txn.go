@@ -37,7 +37,7 @@ var (
 	// ErrLongWait ends a step that has waited for MaxLockWait.
 	ErrLongWait = outcome.Refused("other transactions have kept the key locked for %v", MaxLockWait)
 	// ErrOldFormat refuses transactions and counters at a shard whose rows are not yet in DatedFormat.
-	ErrOldFormat = outcome.Refused("transactions, counters and tasks need every manager and store server to run v0.7.0; see `placewell status`")
+	ErrOldFormat = outcome.Refused("transactions, counters and tasks wait until the managers have raised the format of the shard's rows; see `placewell status`")
 )
 
 // A Txn names a transaction. It is a plain value, so any process that is given it can act for the transaction.

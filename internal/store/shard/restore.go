@@ -8,7 +8,7 @@ import (
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
-// restoreKey is the row of kv.Inspection.Restore. A server of v0.5.0 ignores it.
+// restoreKey is the row of kv.Inspection.Restore.
 const restoreKey = "n"
 
 func (v *View) restoreMark() (m kv.RestoreMark) {

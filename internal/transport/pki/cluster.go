@@ -9,7 +9,7 @@ import (
 // rehearsal of a restore does with the real cluster, so a certificate does not say which one its holder is in.
 type Cluster struct {
 	// ID is that of the managers' group, which each bootstrap and restore chooses anew.
-	// It is 0 if it is not known, as for a member of v0.7.0.
+	// It is 0 if it is not known, as for a member that has yet to reach its managers.
 	ID uint64 `cbor:",omitempty" json:"id"`
 	// Lineage is shared only with the clusters from which this one was restored with their store. Only a leader names it.
 	Lineage uint64 `cbor:",omitempty" json:"lineage"`

@@ -11,7 +11,7 @@ import (
 	"github.com/placewell/placewell/internal/transport/header"
 )
 
-// These are as v0.6.0 encodes them. Its gateways and programs meet this release's.
+// These are as v0.8.0 encodes them. Its gateways and programs meet this release's.
 const (
 	releasedRequest = "\x02\x00\x03\x03PUT\x12https://host/a?q=1\bHTTP/1.1\x04host\x0e192.0.2.1:1234\x05/{id}\x05\x01\x83\x06\x04host\x01\x03One\x01\x011\x00" +
 		"\x01\r\x00\x00\x00\x00\x00\a\x04name\x00\x01\x02id\x01abody"

@@ -24,19 +24,19 @@ type hello struct {
 	Protocol             int
 	Service              string
 	Version, Incarnation uint64
-	// Member and Group are the Target's. A server of v0.6.0 ignores them.
+	// Member and Group are the Target's.
 	Member string `cbor:",omitempty"`
 	Group  uint64 `cbor:",omitempty"`
-	// Run is the Dialer's. A server of v0.7.0 ignores it.
+	// Run is the Dialer's.
 	Run uint64 `cbor:",omitempty"`
-	// Cluster is the client's, unless it is not known. A server of v0.7.0 ignores it.
+	// Cluster is the client's, unless it is not known.
 	Cluster pki.Cluster `cbor:",omitzero"`
 	// Release is the client's. The server gives its own as the number of its reply.
 	Release release.Number
 	// Lane offers datagrams. The server accepts with an offer of its own, as its reply.
 	Lane []byte `cbor:",omitempty"`
 	// RoundTrip is what the client has measured. The server cannot, since the client acknowledges
-	// each step only with the next. A client of v0.6.0 gives none, and acknowledges at once.
+	// each step only with the next.
 	RoundTrip time.Duration `cbor:",omitempty"`
 }
 
