@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
+	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/rollout"
 	"github.com/placewell/placewell/internal/store/kv"
@@ -42,6 +44,9 @@ func (k *Keeper) health(topology *kv.Topology) (h admin.StoreHealth) {
 	h.Stopped, h.Backup = topology.Stopped(), k.backupHealth(topology)
 	if k.restoring() && !allServe(topology) {
 		h.Fault, h.Restoring = restoringFault, true
+	}
+	if slices.ContainsFunc(state.Serving.Build.Tables, schema.Table.Hashed) {
+		return h // That build never runs, and the status says so.
 	}
 	err := state.Data.CheckReads(state.Serving.Build.Tables)
 	if err == nil && state.Restored {
