@@ -67,4 +67,7 @@ Otherwise three empty managers that start together would each wait for the other
 
 Five outside cases ran an old build or member beside this release: `released-data-opens`, `earlier-release-data-opens`, `last-release-data-opens`, `v0.7-data-opens` and
 `old-answer-goes-to-stranger`. Copies of the first four deploy the rebuilt program instead, with no `--allow-breaking`, and check the same records, answers, indexes and tasks.
-They also require that `status` names the old release. The copy of the last runs a node and a build of v0.8.0. `v0.8-data-opens` needs no change.
+They also require that `status` names the old release. The copy of the last runs a node and a build of v0.8.0. All five copies pass, and so does `v0.8-data-opens`, which needs no change.
+
+A model that wrote none of this tested it on real processes, and found no record lost or misread, and no request that a refused upgrade failed. It also found the replaced tests as strict for
+what still runs. After a restore of hashed records under a later build, two messages gave advice that could not be followed, and both were corrected.

@@ -65,6 +65,9 @@ func TestTheBuildThatMendsARestoreNeedsNoConsent(t *testing.T) {
 	var c schema.Catalog
 	rollOut(t, &c, 1, twoWay(form(1, "A")))
 	c.Found(schema.Holdings{"t": {{schema.Numbered(0)}}}, new(c.Clone()))
+	if s := c.Summaries(1)[0]; !s.Unreadable {
+		t.Errorf("the summary is %+v", s)
+	}
 	rollOut(t, &c, 2, twoWay(form(1, "A"), form(0, "A")))
 	if len(c.Sweeps(2)) == 0 {
 		t.Error("the restored records are not swept")

@@ -14,6 +14,8 @@ type Summary struct {
 	// Stored names the schemas that records may have. Mixed is set unless that is only the one that served last.
 	Stored []string `json:"stored"`
 	Mixed  bool     `json:"mixed"`
+	// Unreadable is set if the declaration that served last cannot read one of them, as after a restore.
+	Unreadable bool `json:"unreadable,omitempty"`
 	// Due is set if a deploy of the same tables would now write a newer schema, and sweep.
 	Due bool `json:"due"`
 	// Sweeping is set while the serving version rewrites records.
@@ -45,7 +47,7 @@ func (c *Catalog) Summaries(serving uint64) []Summary {
 			s.Mixed = s.Mixed || !declared || c.place(t, set[0]) != 0
 		}
 		if !t.Hashed() {
-			s.Number, s.Carried = &t.Forms[0].Number, c.carried(t)
+			s.Number, s.Carried, s.Unreadable = &t.Forms[0].Number, c.carried(t), c.checkReads(t) != nil
 		}
 		if r := c.find(serving); r != nil && !t.Hashed() {
 			next := c.use(t, Consent{})
