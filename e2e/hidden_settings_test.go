@@ -41,12 +41,12 @@ func TestNoFailureShowsASetting(t *testing.T) {
 	shown += c.ok("why", task)
 	c.awaitOutput("status", "job"+hidden)
 	post("crash")
-	c.awaitOutput("logs", "exit status 2: panic: crash cannot use [value of front.", "fail"+hidden, "call"+hidden, "task"+hidden, "job"+hidden)
+	c.awaitOutput("logs", "exit status 2: panic: crash"+hidden, "fail"+hidden, "call"+hidden, "task"+hidden, "job"+hidden)
 	shown += c.ok("why") + c.ok("logs") + c.ok("status", "--json") + string(must.Have(os.ReadFile(c.Machines[0].Log))(t))
 
 	// The program's own line stays in its log, but not where the runtime quotes it.
 	shown += c.fails(deployment("validate")...) + c.fails(deployment("open")...) + c.ok("history", "--json")
-	contains(t, shown, "checking [value of front.*]", "opening [value of front.")
+	contains(t, shown, "checking [value of front.*]", "opening [value of front.Password]")
 	for line := range strings.Lines(shown) {
 		if strings.Contains(line, password) {
 			t.Errorf("it shows: %s", line)

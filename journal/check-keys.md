@@ -16,7 +16,8 @@ Each parent task failed once and ran again. The table counts the children that r
 | Commits each of four equal refunds with its record of progress, and fails after the second | 4 | 2 | **Different tasks shared an ID.** The same program was right under v0.8.0. |
 | Calls a method whose process dies inside a sending transaction, and calls it again | 2 | 2 | **The same task got a new ID.** |
 
-The last two went to the author. [The design's entry](task-ids.md) says what became of them.
+Neither of the last two was fixed. We proposed counting a transaction's sends in the store. The author showed that a program which counts its tries makes the same calls as one that counts
+its instalments, and needs the opposite IDs. So the first is [now a contract](task-ids.md), with a test and an upgrade step, and the manual states the second.
 
 ## Keys
 
