@@ -13,7 +13,7 @@ A model that wrote none of this code read it, and then tried to break it, in `st
 | Replaced a list's element by a new one with an equal value inside | The new one got the old one's hidden bytes. | Stated. It is the same write as a change of the element in place. |
 | Read a record, deleted it, and put the same value | The hidden bytes were gone. | Stated for a copy under another key. |
 | Restored the store to before the first cursor | Every cursor that a client held was refused. | Stated. It is an error, and no wrong answer. |
-| Deleted a copy of a table, erased a field, and restored the store to when the copy existed | The copy was back with the erased values, and nothing said so. | Reported to the author. |
+| Deleted a copy of a table, erased a field, and restored the store to when the copy existed | The copy was back with the erased values, and nothing said so. | No build may now declare it, and each deploy warns of it. `export` still prints the values until the copy is deleted again. |
 
 These held in all eight encodings of the tests: a value with `omitempty`, an append beside values with hidden bytes, and a swap of elements that look alike. A cursor worked at another gateway.
 An append to 10,000 values with hidden bytes took 0.55 s, and to 1,000 it took 44 ms.
