@@ -73,7 +73,7 @@ func isClosedTo(r *rig, e *release) {
 		must.Pass(r.t, os.Rename(m.Dir, m.Dir+".upgraded"))
 	}
 	r.empty(r.Managers...)
-	r.says(r.restore("managers", "managers"), "its format is 5")
+	r.says(r.try("restore", "managers", r.file("managers")), "its format is 5")
 	for _, m := range r.Managers {
 		m.Kill()
 		must.Pass(r.t, errors.Join(os.RemoveAll(m.Dir), os.Rename(m.Dir+".upgraded", m.Dir)))
