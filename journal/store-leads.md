@@ -80,3 +80,20 @@ The kept rule measures cores, and no multiple. At first it had no estimate while
 
 **Limits.** One leader cannot be compared with another, so a store of one shard moves as it did. If most leaders are on hosts that are equally slow, up to 0.4 of that load is taken for the cost of leading,
 so they leave later than they did. The rule has been tried only in the simulation and on one host.
+## A slow link
+
+A leader whose link delayed each packet by 75 ms kept the lead beside two healthy followers. Every update took 153 ms in place of 2, and most updates of a busy record failed.
+Its heartbeats were regular and its host was idle, so nothing noticed.
+
+| option | why not |
+| --- | --- |
+| The leading manager times its own calls to each server | It measures from one place, which may be behind the slow link too. Not built |
+| A leader resigns when its commits are slow | They are as slow for a slow disk elsewhere or for zones that are far apart, and every successor would resign too. Not built |
+| A slow server is unfit, as one in a lossy zone is | A busy leader's queues make it look slow, and an unfit server leaves no memory, so the lead would go round. Not built |
+| **Kept:** each replica reports how long a majority takes to answer it, and what it takes beyond its shard's best adds to its load | |
+
+The replicas already [renew tokens](crash-marks.md) with one another twice a second, so followers have that measure too, with no new message. The first 20 ms are free, and each further 20 ms count as a full host.
+The medians and the memory that stop other leads from going back and forth apply unchanged.
+
+On real processes with that delay, the lead moved once, none of 1,042 later updates failed, and an update took 3 ms. `status` names the server in the notice `store_link_slow`.
+It still shows that server as `unreachable`, since its several round trips outlast the second that a status waits.

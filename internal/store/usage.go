@@ -26,7 +26,7 @@ func registerLeads(mux *rpc.Mux, group replicated) {
 	kv.OpUsage.Handle(mux, func(ctx context.Context, _ struct{}) (kv.Usage, error) {
 		usage := measureUsage(ctx)
 		status := group.Status()
-		usage.Leading, usage.CanLead = status.Leading, status.Waiting == ""
+		usage.Leading, usage.CanLead, usage.RoundTrip = status.Leading, status.Waiting == "", status.RoundTrip
 		return usage, ctx.Err()
 	})
 	kv.OpHandOver.Handle(mux, func(_ context.Context, successor string) (none struct{}, _ error) {

@@ -2,9 +2,9 @@
 // a follower's CPU, and every operation waits for it, so the leads belong on the hosts that have
 // the most to spare. The package is pure: it is handed the time and readings, and returns moves.
 //
-// There is one measure, a server's load, in which 1 is a host with nothing to spare. There is
-// one rule: a lead moves when its new server, once it leads, would still have a clearly lower
-// load than the old one has now.
+// There is one measure, a server's load, in which 1 is a host with nothing to spare. A slow
+// link adds to it. There is one rule: a lead moves when its new server, once it leads,
+// would still have a clearly lower load than the old one has now.
 //
 // Two things keep leads from going back and forth. A load is the median of recent readings, so
 // a burst moves nothing. And a host that has given up a lead is remembered to have the load that
@@ -80,6 +80,7 @@ type server struct {
 	watchedSince clock.Time
 	workedAt     clock.Time // of its last reading that was not idle
 	shortSince   clock.Time // zero unless it leads and is short of CPU
+	slowSince    clock.Time // zero unless its link is slow
 
 	// heir is set while it is handing over, and leavingAt is then the load that it had.
 	heir      *server
@@ -138,12 +139,13 @@ func (b *Balancer) observe(now clock.Time, shards [][]string, usage map[string]k
 	*b = Balancer{known.Unfit, map[string]*server{}, map[string]*host{}, map[int]*server{}, known.leastSideCores}
 	groups := make([][]*server, len(shards))
 	for shard, addresses := range shards {
+		best := bestRoundTrip(addresses, usage)
 		for _, address := range addresses {
 			name := strings.TrimRight(address, "0123456789") // without the port
 			b.hosts[name] = cmp.Or(b.hosts[name], known.hosts[name], new(host))
 			s := cmp.Or(known.servers[address], &server{address: address, host: b.hosts[name]})
 			s.unfit = b.Unfit[address]
-			s.record(now, usage[address])
+			s.record(now, usage[address], linkLoad(usage[address].RoundTrip, best))
 			b.servers[address], groups[shard] = s, append(groups[shard], s)
 		}
 	}
@@ -185,13 +187,16 @@ func (b *Balancer) startAfresh(now clock.Time, from, to *server) {
 	}
 }
 
-func (s *server) record(now clock.Time, usage kv.Usage) {
+func (s *server) record(now clock.Time, usage kv.Usage, linkLoad float64) {
 	if s.usage.Cores == 0 {
 		s.readings, s.watchedSince = nil, now
 	}
 	s.usage = usage
 	s.readings = slices.DeleteFunc(s.readings, func(r reading) bool { return now.Sub(r.at) > longWindow })
-	s.readings = append(s.readings, reading{now, usage.Busy + stallWeight*usage.Stalled})
+	s.readings = append(s.readings, reading{now, usage.Busy + stallWeight*usage.Stalled + linkLoad})
+	if s.slowSince = cmp.Or(s.slowSince, now); linkLoad == 0 {
+		s.slowSince = 0
+	}
 	if usage.Own >= idleCores*(1-min(usage.Stalled, mostStalled)) {
 		s.workedAt = now
 	}

@@ -17,6 +17,7 @@ type machine struct {
 	slowness          float64
 	foreign, stalled  float64 // shares of its time
 	refuses, isSilent bool
+	roundTrip         time.Duration
 }
 
 // A world is shards on hosts, with noisy readings and a step each second.
@@ -101,7 +102,7 @@ func (w *world) run(d time.Duration) int {
 				shards[shard], hostOf[address] = append(shards[shard], address), h
 				if !on.isSilent {
 					usage[address] = kv.Usage{
-						Leading: w.leaders[shard] == h, CanLead: true, Cores: on.cores, Own: w.own(shard, h) / max(w.wanted(h), 1),
+						Leading: w.leaders[shard] == h, CanLead: true, RoundTrip: on.roundTrip, Cores: on.cores, Own: w.own(shard, h) / max(w.wanted(h), 1),
 						Busy: min(w.wanted(h)+w.noise*w.random.Float64(), 1), Stalled: on.stalled + w.network*w.wanted(h)*w.wanted(h)/4 + w.noise*w.random.Float64()/2,
 					}
 				}

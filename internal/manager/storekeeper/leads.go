@@ -35,6 +35,7 @@ func (k *Keeper) balanceLeads() {
 		}
 		k.avoidUnfit(ctx, shards, usage, balancer.Unfit)
 		k.noticeShortage(balancer.Short(clock.Now()))
+		k.noticeSlowLinks(balancer.SlowLinks(clock.Now()))
 	}
 }
 
@@ -84,4 +85,14 @@ func (k *Keeper) noticeShortage(shards []int) {
 	}
 	k.leader.Notices.Raise(subject, "the store needs more hosts; add a shard on new ones, or move replicas to them with `placewell replace`. "+
 		"These have a leader that is short of CPU, and no replica with clearly more to spare: "+strings.Join(names, ", "))
+}
+
+func (k *Keeper) noticeSlowLinks(servers []string) {
+	subject := notice.Subject{Kind: "store_link_slow"}
+	if len(servers) == 0 {
+		k.leader.Notices.Clear(subject)
+		return
+	}
+	k.leader.Notices.Raise(subject, "these store servers take much longer than the others to hear from their shards, "+
+		"so the lead is kept away from them; check their hosts' network: "+strings.Join(servers, ", "))
 }

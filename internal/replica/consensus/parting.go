@@ -148,7 +148,8 @@ func (c *Core) askForTokens() {
 	p := &c.parting
 	for seat := range c.others() {
 		if p.answers.Tokens[seat] == 0 && !p.parted && c.mayRenew() {
-			c.sendToken(kindRenew, seat, &pb.Message{Index: new(p.held.Tokens[seat]), Context: []byte(c.membership())})
+			now := uint64(c.config.Clocks().SinceBoot)
+			c.sendToken(kindRenew, seat, &pb.Message{Index: new(p.held.Tokens[seat]), Term: &now, Context: []byte(c.membership())})
 		}
 	}
 }

@@ -18,6 +18,7 @@ type peer struct {
 	incarnation uint64
 	flags       peerFlags
 	heard       int64
+	roundTrip   roundTrip
 
 	// From its last hello.
 	greeted       int64

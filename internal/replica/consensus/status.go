@@ -3,6 +3,7 @@ package consensus
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -35,6 +36,8 @@ type Status struct {
 	Adrift bool `cbor:",omitempty"`
 	// Full means that its disk is nearly full, or has no room for a copy that it was offered.
 	Full bool `cbor:",omitempty"`
+	// RoundTrip is how long it has lately taken to hear from a majority, or 0 if that is not known.
+	RoundTrip time.Duration `cbor:",omitempty" json:"-"`
 }
 
 // Healthy is the one verdict on a replica: it is trusted, it has a leader and keeps up with it, its
@@ -83,6 +86,7 @@ func (c *Core) Status() Status {
 		Leading: c.leading(), Leader: c.leader(), Term: c.hard.Term, Applied: c.log.applied.Index,
 		Waiting: c.waiting(), DiskFailing: c.disk.trouble != "" || c.disk.waited(c.now) >= namedStallTicks,
 		Incarnation: c.config.Incarnation, Full: c.disk.full, Adrift: c.adrift(), Ballot: c.election.ballotVote.term,
+		RoundTrip: c.majorityRoundTrip(),
 	}
 	for i, address := range c.addresses {
 		m, seat := Member{Address: address}, uint64(i+1)

@@ -60,7 +60,7 @@ func (c *Core) askedForToken(e Envelope) {
 	if !holdsIt || !t.heirsWithin(e.FromIncarnation) {
 		*t = token{value: c.random.Uint64() | 1, holder: e.FromIncarnation}
 	}
-	c.answerAsWitness(kindToken, uint64(e.From), t.value)
+	c.answerAsWitness(kindToken, e)
 }
 
 func (c *Core) shownToken(e Envelope) {
@@ -69,7 +69,7 @@ func (c *Core) shownToken(e Envelope) {
 	t := &c.tokens[seat]
 	if e.Raft.GetIndex() == t.value && t.heirsWithin(line[:]...) && c.mayHonour(seat, e.Raft.GetReject()) {
 		t.heirs = [len(t.heirs)]uint64{e.FromIncarnation}
-		c.answerAsWitness(kindHonoured, seat, t.value)
+		c.answerAsWitness(kindHonoured, e)
 	}
 }
 
@@ -80,9 +80,11 @@ func (c *Core) mayHonour(seat uint64, fullSet bool) bool {
 	return c.trustState.trusted || c.majority() == 2 && (fullSet || c.parting.held.witnesses() == Seats(0).with(seat))
 }
 
-func (c *Core) answerAsWitness(k kind, seat, value uint64) {
+func (c *Core) answerAsWitness(k kind, request Envelope) {
 	now := c.config.Clocks()
-	c.sendToken(k, seat, &pb.Message{Index: new(value), LogTerm: new(uint64(now.SinceBoot)), Commit: new(uint64(now.Date))})
+	c.sendToken(k, uint64(request.From), &pb.Message{
+		Index: new(c.tokens[request.From].value), Term: request.Raft.Term, LogTerm: new(uint64(now.SinceBoot)), Commit: new(uint64(now.Date)),
+	})
 }
 
 func readingIn(m *pb.Message) Reading {
@@ -98,6 +100,7 @@ func (c *Core) receiveAboutToken(e Envelope) {
 		c.shownToken(e)
 	case e.ToIncarnation != c.config.Incarnation:
 	case e.kind == kindToken:
+		c.noteRoundTrip(uint64(e.From), e.Raft)
 		c.receiveToken(uint64(e.From), e.Raft)
 	default:
 		c.receiveHonour(e)

@@ -30,6 +30,8 @@ type Usage struct {
 	Busy, Own float64
 	// Stalled is the share of the time in which the server was kept from running.
 	Stalled float64
+	// RoundTrip is as in replica.Status.
+	RoundTrip time.Duration `cbor:",omitempty"`
 }
 
 // Usage asks one server for its usage.
