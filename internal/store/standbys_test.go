@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/localpg"
 )
 
@@ -152,4 +153,22 @@ func TestServersThatRanOnProveAStandbyThatHasNoName(t *testing.T) {
 	promote(t, standby)
 	must.Pass(t, c.readConfirmed())
 	must.Eventually(t, "the shard serves", func() bool { return confirms(t, c.store(), time.Second) })
+}
+
+// A primary shows that it was once a standby until it restarts, and rows of the previous release have no record.
+func TestAnEarlierPromotionDoesNotHoldUpAnUpgrade(t *testing.T) {
+	t.Parallel()
+	former, c := startPostgres(t), newCluster(t)
+	primary := startStandby(t, former)
+	former.Crash()
+	promote(t, primary)
+	c.failsOver = true
+	servers := c.addShard(2, primary.URL(primary.Address))
+	must.Pass(t, c.manager.Configure(t.Context(), kv.Settings{Format: kv.PreviousRowFormat}))
+	c.remind(kv.Mark{}, servers...)
+	c.confirmAndFallSilent()
+	seen := c.shownMark()
+	restartTogether(servers, func(string) error { return nil })
+	c.remind(seen, servers...)
+	c.awaitService()
 }

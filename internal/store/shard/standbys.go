@@ -53,7 +53,7 @@ func (v *View) recordedStandbys() (r standbyRecord) {
 func (v *View) tookOver(recorded standbyRecord) bool {
 	now := v.reading.Replication
 	if recorded.Timeline == 0 {
-		return v.reading.Streamed
+		return v.reading.Streamed && v.restarted() // A promotion is over once a server has committed in that start.
 	}
 	return now.Timeline > recorded.Timeline || now.Primary != recorded.Primary
 }
