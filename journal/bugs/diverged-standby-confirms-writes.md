@@ -11,6 +11,6 @@
 - **A match at the boundary:** If a new record begins where the standby's log ends, after one of the same length, PostgreSQL replays on. On real servers such a standby then showed as
   synchronous and up to date, with a lost row in place of a new one. With a second, sound standby the shard used to write towards that point. It now writes nothing while any standby that could become
   synchronous is ahead, as `TestNothingIsWrittenWhileASecondStandbyIsAhead` shows.
-- **Open:** A standby that is away until the primary has passed it reports the same positions as one that was built again. It has no test. A first one gave only those positions, so no fix
-  could have made it pass, and it was deleted. Only a new timeline would tell them apart, and a primary that starts from older files keeps its own.
+- **A standby that is away** until the primary has passed it reports the same positions as one that was built again. So older files now
+  [go on only in a new cluster](../postgres-standbys.md#older-files-go-on-only-in-a-new-cluster), which no such standby can follow. `TestOlderFilesGoOnOnlyInANewPostgresCluster` was seen to fail without that rule.
 - **Test:** `TestAStandbyCountsOnlyOnceItHasReplayedWhatItWasSent`.

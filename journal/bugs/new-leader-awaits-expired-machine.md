@@ -6,4 +6,4 @@
 
 **Cause.** By reading, the roster keeps a holder for a lease after its end, and a new leader takes every logged holder as leased afresh.
 
-**Open.** It has no fix, and no expected-failure test, for lack of time.
+**Fix.** A shard now [waits one lease at most](../silent-machines.md), whoever leads. `TestANewLeaderWaitsForAnExpiredMachineAtMostALease` tests it.

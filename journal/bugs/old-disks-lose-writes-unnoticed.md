@@ -34,9 +34,5 @@
 The tests of the last fix that start servers were seen to fail without it, where they show a loss, and were run 20 times with the race detector on a busy host.
 Those runs showed three faults in the tests: a fake connection that ignored deadlines, a client that never learned of a new leader, and a write that was rightly in doubt across a generation.
 
-The silent witness has `TestOldDisksDoNotServeWhileTheirOnlyWitnessIsCutOff`, `TestEveryLeaderWaitsForAMachineThatFellSilentWithItsShard`,
-`TestAServerThatRanOnDoubtsAMajorityThatRestarted` and, on real processes, `TestARestartedShardWaitsForASilentMachine`.
-
-**Expected failure.** `TestOldDisksDoNotServeOnceTheirOnlyWitnessHasDied` shows what cannot be noticed.
-
-The tests of the latest fix were seen to fail without it, and passed 20 times with the race detector on a busy host. The one on real processes was only run with the fix, three times.
+**Since then,** the wait for a silent machine [lasts one lease at most](../silent-machines.md), and what cannot be noticed is an assumption. That entry names the tests that took the place of those for the longer wait.
+`TestOldDisksDoNotServeWhileTheirOnlyWitnessIsCutOff` and `TestAServerThatRanOnDoubtsAMajorityThatRestarted` remain.

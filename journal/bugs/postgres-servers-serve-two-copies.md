@@ -18,10 +18,11 @@
 - **A server that nobody reaches:** A copy took over from it once its lease had ended, without the writes that only that server had confirmed. But each of those has a client. Unless a roll call
   is answered by servers that have all run on, a new database now [waits for every machine](old-disks-lose-writes-unnoticed.md), or for `shard vouch`. The machines are asked
   only once the server has its lease, when the other can confirm no more. The test is `TestACopyDoesNotTakeOverFromAServerThatNobodyReaches`.
-- **Left open:** A promoted standby does not wait, unless the servers have `--postgres-no-failover`. The first draft made it wait, and then the loss of a zone that held
+- **An asynchronous standby:** A promoted standby did not wait, unless the servers have `--postgres-no-failover`. The first draft made it wait, and then the loss of a zone that held
   the primary, a server and some machines would have needed an operator. The manual allows only the synchronous standby to be promoted. If another is, the survivors hold the same bytes as
-  after a right failover from an idle primary, and PostgreSQL does not tell a standby whether it is synchronous. The loss is noticed when that server or a client returns.
-  `TestAnAsynchronousStandbyDoesNotTakeOverFromAServerThatNobodyReaches` is expected to fail.
+  after a right failover from an idle primary, and PostgreSQL does not tell a standby whether it is synchronous.
+  The rows now [record the synchronous standbys](../postgres-standbys.md), and only those take over by themselves. `TestAStandbyThatWasNotRecordedDoesNotTakeOver`,
+  `TestAStandbyThatWasDroppedLacksACommitThatTheManagersHaveLogged` and `TestOnlyARecordedStandbyTakesOverWithoutTheOperator` were seen to fail without that.
 - **Tests:** `TestAServerDoesNotServeACopyWhileAnotherUsesTheOriginal`, `TestACopyIsNotResumedWhileAServerIsSilent`, `TestServersThatAreCutApartDoNotServeTwoDatabases`,
   `TestAServerThatOnlyClientsReachStopsBeforeACopyServes` and `TestAnUmpireLetsEveryLeaseEndBeforeItGrantsAnotherDatabase`.
 

@@ -121,12 +121,12 @@ func (k *Keeper) endRestore(asked admin.Generation) error {
 	return k.leader.Commit(restoreKey.Delete(), backupHistoryKey.Set(own.Restored(logged.RestoreOrder)))
 }
 
-// checkFinish fails unless the attempt holds every shard, and no later one has taken over. A command of v0.7.0 names no attempt.
+// checkFinish fails unless the attempt holds every shard, and no later one has taken over.
 func (r loggedRestore) checkFinish(topology *kv.Topology, attempt uint64) error {
 	for _, i := range topology.Map.Present() {
 		in := topology.Shards[i]
 		displaced := in.HoldsInstant() && r.Attempt != 0 && r.Attempt != attempt
-		if !in.Held || attempt != 0 && in.Restore.Attempt != attempt || displaced {
+		if !in.Held || in.Restore.Attempt != attempt || displaced {
 			return fmt.Errorf("%s: %w", topology.Name(i), kv.ErrRestoreDisplaced)
 		}
 	}

@@ -47,7 +47,7 @@ func (c *Client) accounts(ctx context.Context, shard ShardID, servers []string) 
 	})
 }
 
-// usesOtherThan is false for a server of v0.7.0, which does not name its database.
+// usesOtherThan is false for an account that names no database.
 func (in Inspection) usesOtherThan(database uint64) bool {
 	return in.Database != 0 && in.Database != database
 }

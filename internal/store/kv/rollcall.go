@@ -16,7 +16,7 @@ var OpLastCommit = rpc.Op[struct{}, Mark](46)
 
 // A Mark is a point in a shard's history: a generation, one start of its database, and the shard's time in a batch.
 type Mark struct {
-	// Shard is Unnamed while the rows have a format that a server of v0.6.0 may write.
+	// Shard is Unnamed while the rows have the format that v0.6.0 left.
 	Shard      ShardID `cbor:",omitempty"`
 	Generation uint64  `cbor:",omitempty"`
 	// Clock is 0 if the server knows of no commit.
@@ -28,7 +28,7 @@ type Mark struct {
 type RollAnswer struct {
 	// Mark is that of its last commit.
 	Mark
-	// Database is the one from which it could serve the shard. It is 0 if there is none, or the server runs v0.7.0.
+	// Database is the one from which it could serve the shard. It is 0 if there is none.
 	Database uint64
 	// Whole means that it has given both. It then needs a new lease to serve from any other database.
 	Whole bool

@@ -11,8 +11,8 @@ import (
 // If a new record happens to begin where its own log ends, it even follows, with the wrong rows. So nothing is written while any is ahead.
 
 var errDiverged = errors.New("a standby of the database holds a log that the primary has lost, so a failover would lose every new write; " +
-	"build it again from the primary; to get the lost writes back, first pg_dump it and later load that into the primary, " +
-	"but do not restart or promote it, since the primary has overwritten part of its log")
+	"load a pg_dump of that standby, which has the lost writes, into a new cluster, and point the shard's servers at that; " +
+	"do not restart or promote the standby, since the primary has overwritten part of its log")
 
 // followers knows which connections of standbys have been seen to replay what they were sent.
 type followers struct {
