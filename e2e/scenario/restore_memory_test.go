@@ -39,6 +39,7 @@ func TestRestartedNodesRemindRestoredManagers(t *testing.T) {
 	must.Eventually(t, "the managers have the revocation", func() bool { return listsMallory(r.Managers[0].Dir) })
 
 	r.start(second...)
+	r.vouch()
 	must.Eventually(t, "the first shard is reset", func() bool { return r.try("shard", "reset", "--accept-data-loss") == nil })
 	r.awaitRollout()
 	for key := range restoredKeys {

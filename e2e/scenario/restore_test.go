@@ -122,6 +122,17 @@ func (r *rig) awaitProblem(phrase string) {
 	})
 }
 
+// vouch gives the word that restored managers ask for on shards that have restarted too, and returns once every shard answers and none waits.
+func (r *rig) vouch() {
+	r.t.Helper()
+	r.awaitProblem("placewell shard vouch")
+	must.Eventually(r.t, "no shard waits for the operator", func() bool {
+		_ = r.try("shard", "vouch") // It also fails if the build does not fit the records.
+		store := r.status().Store
+		return store.Silence == "" && !store.Asking && !strings.Contains(store.Fault, "placewell shard vouch")
+	})
+}
+
 // sweep takes the counters from the old shape to only the new one.
 func (r *rig) sweep() {
 	must.Pass(r.t, r.deploy(r.binary("both")))
@@ -254,7 +265,7 @@ func TestManagersOlderThanTheStoresSchemas(t *testing.T) {
 	r.backUp("managers", "managers")
 	r.sweep()
 	r.empty(r.Managers...)
-	r.says(r.restore("managers", "managers"), "counters", "main.tenths", "the build that wrote")
+	r.says(r.restore("managers", "managers"), "counters", "main.tenths", "does not match the store")
 	r.awaitProblem("counters")
 	r.says(r.deploy(r.binary("old")), "counters", "cannot read")
 	must.Pass(t, r.deploy(r.binary("new")))

@@ -53,7 +53,7 @@ func (k *Keeper) health(topology *kv.Topology) (h admin.StoreHealth) {
 		_, err = state.Check(rollout.Request{Build: state.Serving.Build, AllowBreaking: true})
 	}
 	if err != nil && !h.Reading && state.Active().Phase != rollout.Starting {
-		h.Unreadable = fmt.Sprintf("the managers' latest build does not match the store: %v, or the build that wrote those records", err)
+		h.Unreadable = fmt.Sprintf("the managers' latest build does not match the store: %v", err)
 	}
 	return h
 }
