@@ -27,6 +27,10 @@ These facts were checked on PostgreSQL 15, and the tests of the engine keep chec
 **Cost.** When a standby is dropped, the shard pauses for one or two reminders and a commit of the managers, and the batch that was under way is sent again. Each transaction reads four more values, in the same round trips.
 The names must be distinct, which the servers can check only among the standbys that are connected to the primary.
 
+**What a tester found.** Every server had one `cluster_name`, the standbys had their own `application_name`, and the role could not read that. A lagging standby was then started without `standby.signal`, and without a promotion.
+It had the primary's name and timeline, and served without a confirmed write. Such a server shows just what a primary with an old disk shows, so this falls under the assumptions, which now say so.
+Requiring `pg_read_all_settings` would not end it for servers with no names, and would show the shard's role the password for replication.
+
 **What failed.** The first draft kept no answer of the roll call across the commit of the record. A server that had just started then called the roll and tried the record in turn, for ever.
 
 ## Older files go on only in a new cluster
@@ -46,7 +50,7 @@ That covers `shard reset` and `restore store` too, since emptying the table does
 A standby that is ahead is the only witness if the primary alone loses its last second in a power cut. And an operator may put the primary's later files back, which loses nothing and needs no command,
 after a standby has followed the older ones. The second case was argued, and not run.
 
-The outside check postgres-servers-serve-two-copies resumes a promoted replica in its old cluster, so this rule outdates it. TWOCOPIES
+The outside check postgres-servers-serve-two-copies resumes a promoted replica in its old cluster, so this rule outdates it.
 
 ## A snapshot of memory, and a changed name
 

@@ -7,7 +7,7 @@ Three outside checks showed [the shard down](bugs/shard-waits-for-dead-machine.m
 ## No rule is free
 
 Take a shard whose disks are copied just after the managers have logged its mark. A moment later its servers die, and the only machine that used it falls silent.
-In one history it has committed nothing in between, and returns with its own disks. In the other it has confirmed a write to that machine, and returns with the copies.
+In one history it has committed nothing in between, and returns with its own disks. In the other it has confirmed a write to that machine, and returns with the copies. Its hosts reboot in both.
 Every member that answers holds the same bytes in both. The first is an ordinary power cut, after which the shard must serve, so it serves in the second too.
 The only way to tell them apart is to record each commit outside the shard before it is confirmed.
 
@@ -22,7 +22,28 @@ The second was chosen. What it leaves is an assumption in docs/guarantees.md: **
 a majority that loses synced writes is beyond that for any quorum system. Even the last option only moves the assumption, to the disks of the shard and the managers together.
 The managers' marks and the live witnesses still stop nearly every such shard, since real snapshots are older than a second.
 
-FLOORFIGURES
+## The price of logging every commit
+
+The design `marks` of [the floor](../bench/floor/README.md) sends each committed write on to one group of managers, which commits 32 bytes and answers the writer itself. That is the shortest path that the rule could have.
+It took turns with the present design, five turns of 4 s each, with 20 machines at a tenth of peak. All ran on four cores of one virtual host, over loopback, and the host was busy with other work, at a load of about 90 on 32 cores.
+
+    floor --index N --start T --store-hosts 3 --client-hosts 1 --shards 2 --rounds 5 --slice 4s \
+        --designs "udp,chain,load=0.1 udp,chain,marks,load=0.1" HOST...    # 127.0.0.1, 24 times
+
+| design | a booking's median, ms | p99 | p99 by turn | a quote's median, which makes no write |
+| --- | --- | --- | --- | --- |
+| The present one | 4.0 | 29 | 40, 14, 28, 28, 28 | 1.1 |
+| With the managers' round | 6.8 | 46 | 32, 37, 81, 48, 41 | 1.1 |
+
+So a booking's four writes took 2.8 ms more, and the traffic had a fifth more packets. The tails are too noisy on that host to say more than that four turns of five were worse.
+Loopback has almost no delay. Between machines, each write would also cross the network two more times, which was not measured.
+
+A model that tested this tried to refute it, and found two things.
+
+- **The mark was not always recent.** With the managers cut off from a shard for 40 s, it confirmed 40 writes, and then served without them from old disks. The leader now asks the machines each second
+  about the shards that it cannot reach, and logs their latest commit. `TestOldDisksDoNotServeAfterTheManagersWereCutOffFromTheShard` tests that. While the managers have no leader, the leases bound the gap.
+- **If the hosts do not reboot,** each replica's [mark in memory](crash-marks.md) is ahead of its old disk, which proves the loss. That was not built. It would add a rule to the ballot, to catch only a loss that the managers'
+  marks and every witness have missed, and the assumption would stand all the same.
 
 ## The bound
 

@@ -89,6 +89,26 @@ func (k *Keeper) inquire(shard kv.ShardID, appeal kv.Appeal) *kv.Verdict {
 	return &kv.Verdict{Doubt: appeal.Doubt, Commits: append(told[shard].Commits, k.progress.seen(shard))}
 }
 
+// followSilentShards takes the machines' word on how far the shards have come that this leader cannot reach.
+// Such a shard may go on serving for any time, and its mark must not fall behind. Each call reads the answers to the last.
+func (k *Keeper) followSilentShards(context.Context) error {
+	topology := k.latest()
+	if topology == nil || topology.Silence() == "" {
+		return nil
+	}
+	question := clock.Now()
+	for _, w := range k.leader.Witnesses() {
+		known, _ := w.Since(question)
+		for _, i := range topology.Map.Present() {
+			if !topology.Shards[i].Answered() {
+				k.progress.fence(known[topology.Map.ID(i)].Commits...)
+			}
+		}
+	}
+	k.discovered.Ring()
+	return nil
+}
+
 // current is called with mu held.
 func (in *inquiries) current() map[kv.Doubt]*inquiry {
 	maps.DeleteFunc(in.open, func(_ kv.Doubt, q *inquiry) bool { return time.Since(q.lastPursued) > forgetInquiryAfter })

@@ -85,3 +85,19 @@ func TestAShardThatHasLostNothingServesOnceItsWitnessAnswers(t *testing.T) {
 	answer()
 	w.leadWhileReading("the shard serves", func(_ *Keeper, served bool) bool { return served })
 }
+
+// The managers hear of the write only from the machine, which then dies with the shard.
+func TestOldDisksDoNotServeAfterTheManagersWereCutOffFromTheShard(t *testing.T) {
+	t.Parallel()
+	w, present, old, _ := withOldDisk(t)
+	stop := w.serve(present)
+	answer := w.bookAndFallSilent()
+	stop()
+	answer()
+	w.leadUntil("the managers have the machine's word", func(k *Keeper) bool {
+		return k.followSilentShards(t.Context()) == nil && k.progress.all()[w.shards.ID(0)].Fence.Clock != 0
+	})
+	w.witnesses = nil
+	w.serve(old)
+	w.leadWhileReading("the shard has stopped", func(k *Keeper, _ bool) bool { return k.hasLostWrites() })
+}

@@ -117,13 +117,15 @@ func (p *progress) confirm(shard kv.ShardID, in kv.Inspection) {
 	})
 }
 
-// fence takes the last commit of a server that is fenced.
-func (p *progress) fence(commit kv.Mark) {
-	p.edit(commit.Shard, func(known *shardProgress) {
-		if commit.After(known.Fence) {
-			known.Fence = commit
-		}
-	})
+// fence takes commits that a shard has made, but has not shown to descend from Seen.
+func (p *progress) fence(commits ...kv.Mark) {
+	for _, commit := range commits {
+		p.edit(commit.Shard, func(known *shardProgress) {
+			if commit.After(known.Fence) {
+				known.Fence = commit
+			}
+		})
+	}
 }
 
 // adopt takes the marks that earlier managers had confirmed, where they are later than those of the present ones.

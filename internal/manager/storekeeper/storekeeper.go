@@ -143,6 +143,7 @@ func (k *Keeper) Run() {
 	jobs.Go(func() { k.persist("reading the store's schemas", &k.discovered, k.audit) })
 	jobs.Go(func() { k.persist("giving out the backup's plan", &k.work, k.spreadBackupPlan) })
 	jobs.Go(func() { k.persist("logging how far the shards have come", &k.discovered, k.logProgress) })
+	jobs.Go(func() { k.persist("following silent shards", new(sleep.Bell), k.followSilentShards) })
 	jobs.Go(k.remindServers)
 	jobs.Go(k.balanceLeads)
 	jobs.Go(k.expire)

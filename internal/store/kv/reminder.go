@@ -23,7 +23,8 @@ type Reminder struct {
 	Seen Mark
 	// Logged is the Seen that would outlast the leading manager.
 	Logged Mark `cbor:",omitzero"`
-	// Fence is the last Standing.Mark that a fenced server gave, and that the managers have logged.
+	// Fence is another logged commit from which the rows must descend. It is the latest that a fenced server has given,
+	// or that a machine was told of while the managers could not reach the shard.
 	Fence Mark `cbor:",omitzero"`
 	// Others is the Seen of a few more shards. It is for managers that go back in time together with one of those.
 	Others []Mark `cbor:",omitempty"`

@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"errors"
+	"slices"
 	"testing"
 )
 
@@ -36,9 +37,9 @@ func (r durabilityRow) Scan(into ...any) error {
 
 func TestNothingIsWrittenWhileASecondStandbyIsAhead(t *testing.T) {
 	for second, want := range map[int64]error{400: nil, 900: unfitError{errDiverged}} {
-		_, err := new(Engine).checkDurability(durabilityRow{{1, 500, 500, "near", "sync"}, {2, second, second, "far", "potential"}})
-		if !errors.Is(err, want) {
-			t.Errorf("with the second at %d, the error is %v", second, err)
+		got, err := new(Engine).checkDurability(durabilityRow{{1, 500, 500, "near", "sync"}, {2, second, second, "far", "potential"}})
+		if !errors.Is(err, want) || err == nil && !slices.Equal(got.standbys, []standby{{"near", 500}}) {
+			t.Errorf("with the second at %d, the synchronous ones are %v, and the error is %v", second, got.standbys, err)
 		}
 	}
 }
