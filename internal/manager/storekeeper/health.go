@@ -37,7 +37,11 @@ func (k *Keeper) health(topology *kv.Topology) (h admin.StoreHealth) {
 	}
 	state := k.leader.Rollouts()
 	h.Fault, h.Silence, h.Reading = topology.Fault(), topology.Silence(), inDispute(topology, state) || recalled(topology, state) != state
-	h.Fault = cmp.Or(h.Fault, k.awaitedWord(topology), k.awaitedWitnesses(topology))
+	if word := k.awaitedWord(topology); h.Fault != "" && word != "" {
+		h.Fault += "; but first, " + word
+	} else {
+		h.Fault = cmp.Or(h.Fault, word, k.awaitedWitnesses(topology))
+	}
 	if cluster := k.awaitedCluster(topology); cluster != "" && topology.Outdated() == "" {
 		h.Fault += "; but " + cluster
 	}
