@@ -114,6 +114,7 @@ func TestUpgradeRestoresEarlierBackups(t *testing.T) {
 		r.start(slices.Concat(stores, r.Machines)...)
 		r.empty(r.Managers...)
 		_ = r.try("restore", "managers", r.file("managers"), "--keep-config") // It gives the verdict only if the shards have their leaders by then.
+		r.vouch()
 		if e == previous {
 			r.awaitProblem("counters")
 		} else {
@@ -164,9 +165,11 @@ func TestUpgradeErasesNoFormThatRestoredManagersDoNotKnow(t *testing.T) {
 	must.Pass(t, r.deploy(r.binary("both")))
 	r.count(1, 2)
 
+	r.empty(r.Managers...)
 	r.restartOn(today(), r.Members()...)
 	r.empty(r.Managers...)
-	r.ok("restore", "managers", r.file("managers"), "--keep-config")
+	_ = r.try("restore", "managers", r.file("managers"), "--keep-config") // It gives the verdict only if the shard has its leader by then.
+	r.vouch()
 	r.says(r.deploy(v06.rebuilt("old")), `table "counters"`, "would erase")
 	must.Pass(t, r.deploy(v06.rebuilt("both")))
 	r.count(1, 3)
