@@ -89,6 +89,8 @@ func showTables(out io.Writer, tables []schema.Summary) {
 	for _, t := range tables {
 		fmt.Fprintf(out, "%s: stored as %s\n", t.Name, strings.Join(t.Stored, ", or "))
 		switch {
+		case t.Unreadable:
+			fmt.Fprintln(out, "  the build that served last cannot read all of those; `status` says what to deploy")
 		case t.Sweeping:
 			fmt.Fprintln(out, "  it is being swept")
 		case t.Due:
