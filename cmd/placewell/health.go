@@ -74,16 +74,15 @@ func adviseOn(managers []admin.Replica) string {
 		return "none answers; check that they run, and that this host can reach them"
 	case every("empty", "unreachable"):
 		return "those that answer are empty; for a new cluster, start them all and run `placewell bootstrap`"
-	case every("leader", "follower", "catching up"):
+	}
+	in := map[string][]string{}
+	for _, r := range managers {
+		in[r.State] = append(in[r.State], r.Address)
+	}
+	if in["unreachable"] == nil && 2*len(in["empty"]) < len(managers) {
 		return "all answer, and are electing one; if that lasts, check that they can reach one another"
 	}
-	var missing []string
-	for _, r := range managers {
-		if r.State == "unreachable" || r.State == "empty" {
-			missing = append(missing, r.Address)
-		}
-	}
-	return "nodes stop serving when their leases end; " + admin.AdviseWithoutMajority(missing, len(managers))
+	return "nodes stop serving when their leases end; " + admin.AdviseWithoutMajority(in["unreachable"], in["empty"], len(managers))
 }
 
 func showReplicas(out io.Writer, s clusterStatus) {

@@ -132,7 +132,7 @@ func withGroups(machines *planner.ZoneLoss, view heal.View) *planner.ZoneLoss {
 	}
 	for _, g := range view.Groups {
 		if zone, down := view.FatalZone(g); zone != "" {
-			return &planner.ZoneLoss{Zone: zone, Stops: groupName(g), MembersDown: down, CPU: machines.CPU, MachinesNeeded: machines.MachinesNeeded}
+			return &planner.ZoneLoss{Zone: zone, Stops: groupName(g), MembersDown: down, Members: len(g.Members), CPU: machines.CPU, MachinesNeeded: machines.MachinesNeeded}
 		}
 	}
 	return machines

@@ -106,7 +106,7 @@ func advise(d heal.Down, view heal.View) string {
 		return "start it again, or start another on the same database and run `placewell replace`"
 	case d.Obstacle == heal.NoMajority:
 		missing := slices.DeleteFunc(d.Group.Addresses(), func(address string) bool { return address != d.Address && view.Servers[address].Up })
-		return "no spare can help a group that does not serve, so " + admin.AdviseWithoutMajority(missing, len(d.Group.Members))
+		return "no spare can help a group that does not serve, so " + admin.AdviseWithoutMajority(missing, nil, len(d.Group.Members))
 	case d.Obstacle == heal.Paused:
 		return "start it again or run `placewell replace`, since healing waits until every member is upgraded"
 	case d.Obstacle == heal.NoSpare:

@@ -1,17 +1,23 @@
 package admin
 
 import (
-	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 )
 
-// AdviseWithoutMajority says what to do about a group that cannot serve until its missing members are back.
-func AdviseWithoutMajority(missing []string, members int) string {
-	list, first := strings.Join(missing, " "), ""
-	if 2*len(missing) > members {
-		first = "start empty replicas at those addresses, and "
+// AdviseWithoutMajority says what to do about a group that cannot serve without some members, which are silent or have lost their disks.
+func AdviseWithoutMajority(silent, empty []string, members int) string {
+	lost := slices.Concat(silent, empty)
+	recovery := fmt.Sprintf("run `placewell recover %s --accept-data-loss`", strings.Join(lost, " "))
+	switch {
+	case len(lost) == members:
+		recovery = "start empty replicas there, and restore a backup, as `placewell restore --help` describes"
+	case 2*len(lost) > members && len(silent) > 0:
+		recovery = "start empty replicas there, and " + recovery
 	}
-	return fmt.Sprintf("bring back %s, and nothing is lost; only if that is impossible, make sure that nothing runs there with the old disk, %s"+
-		"run `placewell recover %s --accept-data-loss`", strings.Join(missing, " and "), cmp.Or(first, "and "), list)
+	if len(silent) == 0 {
+		return "only the others' disks are left, so " + recovery
+	}
+	return fmt.Sprintf("bring back %s; only if that is impossible, make sure that the old disks stay off, then %s", strings.Join(silent, " and "), recovery)
 }

@@ -33,7 +33,8 @@ type ZoneLoss struct {
 	Homeless []string `json:"homeless,omitempty"`
 	// Stops names the managers or a shard, if the loss would take its majority. The planner's caller sets it.
 	Stops string `json:"stops,omitempty"`
-	// MembersDown is how many members of that group already count toward no majority.
+	// Members is the size of that group, and MembersDown how many of them already count toward no majority.
+	Members     int `json:"members,omitempty"`
 	MembersDown int `json:"members_down,omitempty"`
 	// MachinesNeeded is how many machines like these, spread evenly over the zones, would survive.
 	MachinesNeeded int `json:"machines_needed"`
@@ -41,6 +42,8 @@ type ZoneLoss struct {
 
 func (l ZoneLoss) String() string {
 	switch cpu := fmt.Sprintf("the busiest machines would need %.0f%% of their CPU", 100*l.CPU); {
+	case 2*l.MembersDown > l.Members:
+		return fmt.Sprintf("would NOT survive the loss of a zone: %d of the %d members of %s are out of service already", l.MembersDown, l.Members, l.Stops)
 	case l.MembersDown > 0:
 		return fmt.Sprintf("would NOT survive the loss of zone %s: it would stop %s, with %d of that group already out of service", l.Zone, l.Stops, l.MembersDown)
 	case l.Stops != "":
