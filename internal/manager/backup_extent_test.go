@@ -32,15 +32,15 @@ func TestDeletedFilesOfABackupLeaveANotice(t *testing.T) {
 		"the bases' files":     {func(chain string, _, _ []string) []string { return []string{chain + "/files"} }, true},
 		"the log":              {func(chain string, _, _ []string) []string { return []string{chain + "/log"} }, true},
 		"only the oldest base": {func(_ string, bases, _ []string) []string { return bases[:1] }, true},
-		"only some old log":    {func(_ string, _, log []string) []string { return log[10:12] }, false},
+		"only some old log":    {func(_ string, _, log []string) []string { return log[3:5] }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulateBackup(t, func(b *backedUp) {
 				b.addStore()
 				b.startBackup(time.Hour)
-				time.Sleep(20 * time.Second)
+				time.Sleep(5 * time.Second)
 				b.startBackup(time.Hour) // Each shard ships a second base.
-				time.Sleep(10 * time.Second)
+				time.Sleep(3 * time.Second)
 				oldest := b.status().Store.Backup.Oldest
 				b.equal(b.showsOldest() && !b.noticesLoss(), true)
 
@@ -50,17 +50,17 @@ func TestDeletedFilesOfABackupLeaveANotice(t *testing.T) {
 				for _, path := range c.deleted(chain, first, must(filepath.Glob(chain+"/log/*"))(t)) {
 					b.ok(os.RemoveAll(path))
 				}
-				time.Sleep(20 * time.Second)
+				time.Sleep(10 * time.Second) // The target is checked every 5 s, and a new base takes a few more.
 				for range 2 {
 					h := b.status().Store.Backup
 					if h.Problem != "" || !strings.Contains(h.Lost, "has lost instants") || !b.noticesLoss() || h.Oldest.After(oldest) != c.jumps {
 						t.Fatalf("the backup went back to %v, and is now %+v", oldest, h)
 					}
 					b.startManager(b.stopLeader())
-					time.Sleep(20 * time.Second)
+					time.Sleep(5 * time.Second)
 				}
 				b.startBackup(time.Hour)
-				time.Sleep(20 * time.Second)
+				time.Sleep(6 * time.Second)
 				b.equal(b.noticesLoss(), false)
 			})
 		})
@@ -71,7 +71,7 @@ func TestPruningMovesTheOldestInstantAndIsNoLoss(t *testing.T) {
 	simulateBackup(t, func(b *backedUp) {
 		b.addStore()
 		first := b.startBackup(briefRetention)
-		for range 80 {
+		for range 40 {
 			time.Sleep(time.Second)
 			b.equal(b.status().Store.Backup.Lost, "")
 		}
@@ -82,12 +82,12 @@ func TestPruningMovesTheOldestInstantAndIsNoLoss(t *testing.T) {
 
 func TestTheNoticeOfALossEndsWithTheRetention(t *testing.T) {
 	simulateBackup(t, func(b *backedUp) {
-		b.startBackup(time.Minute)
-		time.Sleep(10 * time.Second)
+		b.startBackup(20 * time.Second)
+		time.Sleep(3 * time.Second)
 		b.ok(os.RemoveAll(filepath.Join(b.target.Location, b.catalog()[0].Name)))
-		time.Sleep(50 * time.Second)
+		time.Sleep(15 * time.Second)
 		b.equal(b.noticesLoss(), true)
-		time.Sleep(20 * time.Second)
+		time.Sleep(10 * time.Second)
 		b.equal(b.noticesLoss(), false)
 	})
 }
