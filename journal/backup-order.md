@@ -53,6 +53,9 @@ It costs each leader one more call a second to each store server, and each batch
 
 - The first simulation let a new leader commit before it had asked for the time, and let each shard take another's time from whichever server answered last. It then offered too little. Both were faults of the model.
   The second did show that leaders must agree on a shard's time to within the tolerance, so a majority now ends the wait for a third clock only within 0.5 ms, in place of 5.
+- I took the notes for as safe as the log. A model that tested this deleted one shard's notes, and the chain then looked like one of v0.8.0, so a refused instant was restored with three earlier writes missing.
+  Every agreement is in the log too. A restore now checks those around its instant against the notes, and `backup verify` checks them all. A shard also checks each second that its last agreement and tenure are there,
+  which costs two more requests to a bucket. `TestShardsThatAreCutApartOrderTheirCommits` and `TestAShardMakesUpForLostNotes` failed without that.
 - `InAnyOrder` copied the chains but not their sources, so it changed nothing. `TestEveryInstantOfAContinuousBackupHasWholeTransactions` showed that.
 
 ## Replaced tests

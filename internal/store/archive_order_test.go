@@ -3,6 +3,9 @@ package store_test
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -35,8 +38,7 @@ func (a *archived) writeAlone(shard int, space string, after kv.Instant) (kv.Key
 func TestShardsThatAreCutApartOrderTheirCommits(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
-	c.addShard(1, "")
-	c.addShard(1, "")
+	servers := slices.Concat(c.addShard(1, ""), c.addShard(1, ""))
 	a := c.startBackup(c.backupDirectory())
 	before := a.awaitShipped()
 	c.network.block(func(from, to string) bool { return from != to && from != clientHost && to != clientHost })
@@ -56,7 +58,37 @@ func TestShardsThatAreCutApartOrderTheirCommits(t *testing.T) {
 	for instant, want := range map[kv.Instant]string{periods[0].To: "", periods[1].From: "v"} {
 		wantValues(t, a.tablesAt(instant, "earlier", "later"), want, earlier, later)
 	}
+	// The shards are stopped, or they would put their last notes again.
+	for _, s := range servers {
+		s.stop()
+	}
+	a.wantLostNotesNoticed(at)
+	for _, s := range servers {
+		s.start()
+	}
+	a.awaitShipped()
 	must.Pass(t, a.restoreInto(t.Context(), c, restore.Store{At: at, Replace: true, History: archive.Choice{AnyOrder: true}}))
 	wantValues(t, c.store(), "", earlier)
 	wantValues(t, c.store(), "v", later)
+}
+
+// wantLostNotesNoticed hides each note of an agreement in turn, and then all of them. An instant that was refused must stay so.
+func (a *archived) wantLostNotesNoticed(refused kv.Instant) {
+	t := a.t
+	notes := must.Have(filepath.Glob(a.plan.Target.Location + "/*/needs/dated-*"))(t)
+	for _, lost := range append(slices.Collect(slices.Chunk(notes, 1)), notes) {
+		for _, path := range lost {
+			must.Pass(t, os.Rename(path, strings.Replace(path, "/dated-", "/hidden-", 1)))
+		}
+		catalog := a.catalog()
+		if past, err := restore.Fetch(t.Context(), a.archive, catalog, refused, a.dir); err == nil {
+			t.Errorf("without %v, the instant is restored: %v", lost, past.Close())
+		}
+		if err := errors.Join(a.archive.Verify(t.Context(), catalog[0]), a.archive.Verify(t.Context(), catalog[1])); len(lost) > 1 && !errors.Is(err, archive.ErrDamaged) {
+			t.Errorf("without any notes, verifying gave %v", err)
+		}
+		for _, path := range lost {
+			must.Pass(t, os.Rename(strings.Replace(path, "/dated-", "/hidden-", 1), path))
+		}
+	}
 }

@@ -164,7 +164,7 @@ func (s *shipper) checkEndOf(ctx context.Context, chain *archive.Chain) error {
 	return nil
 }
 
-// checkTarget fails unless the target is still the store's, and still the one that took the last segment.
+// checkTarget fails unless the target is still the store's, and still the one that took the last segment and notes.
 func (s *shipper) checkTarget(ctx context.Context, chain string) error {
 	if err := s.checkClaim(ctx); err != nil || s.last == (archive.Segment{}) {
 		return err
@@ -172,6 +172,12 @@ func (s *shipper) checkTarget(ctx context.Context, chain string) error {
 	err := s.archive.CheckHas(ctx, chain, s.last)
 	if errors.Is(err, archive.ErrDamaged) {
 		return errChainLost
+	} else if err != nil {
+		return err
+	}
+	if err = s.tenant.CheckLastNotes(ctx, s.archive, s.state()); errors.Is(err, archive.ErrDamaged) {
+		s.noteDamage(err)
+		s.update(func(p *kv.BackupProgress) { p.Needs, p.Generation, p.Agreed = "", 0, kv.Agreement{} }) // The next round notes them again.
 	}
 	return err
 }

@@ -27,6 +27,7 @@ type Chain struct {
 	// agreements are in order, and dated is what findDated makes of them.
 	agreements []kv.Agreement
 	dated      map[string][]kv.Period
+	anyOrder   bool // its reader needs neither
 	// witness is set if the chain only notes a removal. It names the chain in whose history that happened.
 	witness string
 	// until, unless it is 0, is the last instant at which the chain was in the catalog's history.

@@ -87,7 +87,7 @@ func (c Catalog) Check(at kv.Instant) error {
 func (c Catalog) InAnyOrder() (all Catalog) {
 	for _, chain := range c {
 		chain = new(*chain)
-		chain.agreements, chain.dated, chain.sources = nil, nil, chain.findSources()
+		chain.agreements, chain.dated, chain.anyOrder, chain.sources = nil, nil, true, chain.findSources()
 		all = append(all, chain)
 	}
 	return all

@@ -48,7 +48,11 @@ func (a *Archive) verifyListed(ctx context.Context, c *Chain, checked map[string
 			return err
 		}
 	}
-	return a.ReadLog(ctx, c.Name, slices.Concat(c.Runs...), func([][]byte) error { return nil })
+	// The notes from before the oldest base may have been pruned. A chain that is made for reading back lists no objects.
+	kept := func(agreed kv.Agreement) bool {
+		return c.objects != nil && len(c.Bases) > 0 && agreed.At >= c.Bases[0].Instant
+	}
+	return a.ReadLog(ctx, c.Name, slices.Concat(c.Runs...), func(commands [][]byte) error { return c.checkNotedIn(commands, kept) })
 }
 
 // readBack reads a base and some log without crowding out requests.

@@ -81,7 +81,12 @@ func Fetch(ctx context.Context, from *archive.Archive, catalog archive.Catalog, 
 	for i := range sources {
 		p.copies[i] = new(shardCopy)
 	}
-	err = p.each(ctx, func(ctx context.Context, i int, c *shardCopy) error { return p.fetchSound(ctx, c, sources[i]) })
+	err = p.each(ctx, func(ctx context.Context, i int, c *shardCopy) error {
+		if err := p.fetchSound(ctx, c, sources[i]); err != nil || len(sources) == 1 {
+			return err
+		}
+		return from.CheckNotes(ctx, sources[i], at, c.view().Agreement())
+	})
 	if err == nil {
 		err = p.dropStrays()
 	}
