@@ -24,10 +24,12 @@ No rule without a clock can have both. If the heir must serve with either peer, 
 With the wait, a second copy starts after the first has counted, and by then its tokens have expired. The heir judges their age by two readings of the *witness's* clocks, so neither its own
 snapshot nor a late message can make them look younger. Safety thus depends on the assumption that clocks run within 10% of the true rate, which leases already make.
 
-Three more rules came from asking what else an operator would call a crash.
+Four more rules came from asking what else an operator would call a crash.
 
 - **A crash before the heir counts.** The leader logs each new incarnation's admission, which used to spend the token. The mark now lists the incarnations that have held the tokens in turn, and
   a witness takes them as one. A clean stop passes them on in the same way, which replaced its wait for the witness.
+- **A crash while the heir waits.** A model that tested the change crashed an heir 9 s into its wait, and the next found the tokens expired. Each honour of a full set now renews it. That is safe, since
+  every copy's readings are from before the next start, and that start waits afresh.
 - **A crash of the witness.** The tokens that a replica has given are in its mark too. They are dropped unless it is by that mark that it counts again.
 - **Both at once.** In a group of three, two suspects honour each other, since both would have to be old for that to do harm. In a group of five, two old hosts are a minority, so a suspect honours nothing.
 
@@ -60,13 +62,14 @@ every test that imitates a power cut or a dead host with it is as strict as befo
 
 `TestSimulationOfCrashes` halts a replica, lets it count again on its own host or another while a minority is cut off, and commits without that minority. It then puts back the disk, with or without
 the memory, and leaves it alone with those that lag. The general simulation now keeps the memory in half of its restarts, and takes snapshots of it. 7,500 runs of the first, 15,000 of clean stops and 60,000
-general ones passed. `TestMutantsOfCrashesLoseCommits` removes seven rules in turn, and the random runs alone must lose a commit. Each rule also has a scripted case and a mutant.
+general ones passed. `TestMutantsOfCrashesLoseCommits` removes eight rules in turn, and the random runs alone must lose a commit. Each rule also has a scripted case and a mutant.
 
 A line of eight incarnations that overwrote its last place stopped the group in 3 of the first 5 runs with repeated crashes. It now starts afresh when the heir counts, has 16 places, and keeps the latest.
 
 Replaced tests:
 
 - The scripted cases of tokens are rewritten for renewals, with the same assertions and more.
+- The mutant "the witnesses make a majority" is now run over the simulation of crashes, which catches it far sooner.
 - `returnTwice` now cuts a minority off before most stops, since the heir of a full set would not count within the 3 s that it is given.
 - The simulation's 60 s for healing no longer runs while a recovery waits for tokens. That wait has its own limit.
 - `TestCommitCostsOneMessageEachWay` counts renewals apart, with a limit of their own.
@@ -75,6 +78,11 @@ Replaced tests:
 
 - Each member sends each other a request and an answer twice a second, so followers keep a connection to each other. The disk gets one small file when a peer falls silent, and one when it returns.
 - A replica that stops while all are up must be back within 8 s to count without a peer that has died meanwhile. A clean stop used to cover any time, if the peer that died was not its one witness.
+  So a reboot during which another member dies now always needs that member or an operator, where it did half of the time. Naming one witness at a clean stop would bring that half back. But half of all quick restarts beside
+  a zone's loss would then stop the group, and the `recover` after them would wait 12.5 minutes. The two cannot be combined, since one copy could use the short-lived token and a later copy the other.
 - With a minority down, it must be back within 10 minutes. A clean stop had no limit.
 - A snapshot of a host whose replica is *running* brings back a process that is trusted and shows no restart. That was so before, and no mark can help it.
+  If that process is restarted before it acts, it used to be suspect, and its heir may now count by the old mark. A model that tested the change lost confirmed writes so, by copying the disk and the file in `/dev/shm`.
+  A renewal now tells the witness which earlier one the mark has, and the witness refuses an older mark. What is left needs the witness to be cut off within a second of the snapshot and until the return, which
+  must come before the tokens expire. That witness sees exactly what it sees after a crash, so this is part of the assumption about snapshots of memory.
 - A witness of v0.8.0 tells no time, so its tokens do not expire, and are never part of a full set.

@@ -2,8 +2,6 @@ package consensus
 
 import (
 	"encoding/binary"
-
-	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 // inherit takes the tokens that were left for the disk as it is, if there are any.
@@ -32,10 +30,13 @@ func (c *Core) showTokens() {
 	if c.trustIfHonoured(); c.trustState.trusted || c.now%heartbeatTicks != 0 {
 		return
 	}
+	fullSet := c.partial(&p.held) == 0
 	for seat := range c.others() {
-		if value := p.held.Tokens[seat]; value != 0 && !p.honoured.has(seat) {
-			line, _ := binary.Append(nil, binary.BigEndian, p.held.Line[:]) // Numbers always encode.
-			c.sendToken(kindReturn, seat, &pb.Message{Index: new(value), Context: line, Reject: new(c.partial(&p.held) == 0)})
+		if p.held.Tokens[seat] != 0 && (fullSet || !p.honoured.has(seat)) {
+			m := p.held.showing(seat)
+			m.Context, _ = binary.Append(nil, binary.BigEndian, p.held.Line[:]) // Numbers always encode.
+			m.Reject = &fullSet
+			c.sendToken(kindReturn, seat, m)
 		}
 	}
 }
@@ -44,15 +45,20 @@ func (c *Core) showTokens() {
 // age, by two readings of the witness's clocks, so no delay of a message can make a token look younger.
 func (c *Core) receiveHonour(e Envelope) {
 	p, seat, life := &c.parting, uint64(e.From), partialSetLife
-	if c.partial(&p.held) == 0 {
+	fullSet := c.partial(&p.held) == 0
+	if fullSet {
 		life = fullSetLife
 	}
-	given := p.held.Given[seat]
-	expired := given != Reading{} && readingIn(e.Raft).since(given) > life
+	given, reading := p.held.Given[seat], readingIn(e.Raft)
+	expired := given != Reading{} && reading.since(given) > life
 	if c.trustState.trusted || expired {
 		return
 	}
 	p.honoured = p.honoured.with(seat)
+	// This incarnation may crash while it waits. Its own heir waits afresh, and so outlasts these readings too.
+	if fullSet && reading.SinceBoot > given.SinceBoot && given != (Reading{}) {
+		p.held.Given[seat] = reading
+	}
 	// A copy of the witness from before this answer would give it again, so that copy must not count.
 	c.tokens[seat].note(e.FromIncarnation)
 	c.trustIfHonoured()

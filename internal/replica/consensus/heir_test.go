@@ -87,6 +87,15 @@ func TestRuleAnHeirNeedsEnoughWitnessesWhoseTokensAreYoung(t *testing.T) {
 	}
 }
 
+func TestRuleAnHonourRenewsOnlyAFullSet(t *testing.T) {
+	for _, seats := range [][]uint64{{2, 3}, {2}} {
+		s := startedFrom(t, crashedWith(3, seats...))
+		s.witnessAnswers(kindHonoured, Reading{time.Second, time.Second}, 2)
+		renewed := s.Mark().Claim.Given[2] != given
+		s.require(renewed == (len(seats) == 2), "a recovery counts on the date of a partial set")
+	}
+}
+
 func TestRuleAMarkIsGoodForASuspectWitnessOnlyInAGroupOfThree(t *testing.T) {
 	heir := restartedPeer(2, 1)
 	s := startedFrom(t, crashedWith(3, 2))

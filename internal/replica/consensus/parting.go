@@ -89,6 +89,11 @@ func (c *Claim) witnesses() (seats Seats) {
 	return seats
 }
 
+// showing returns a message with the token of a seat, and the time at which it was last renewed.
+func (c *Claim) showing(seat uint64) *pb.Message {
+	return &pb.Message{Index: new(c.Tokens[seat]), LogTerm: new(uint64(c.Given[seat].SinceBoot))}
+}
+
 // partial returns the witnesses of a claim, unless it is a full set.
 func (c *Core) partial(claim *Claim) Seats {
 	if seats := claim.witnesses(); seats != c.otherSeats() {
@@ -148,8 +153,9 @@ func (c *Core) askForTokens() {
 	p := &c.parting
 	for seat := range c.others() {
 		if p.answers.Tokens[seat] == 0 && !p.parted && c.mayRenew() {
-			now := uint64(c.config.Clocks().SinceBoot)
-			c.sendToken(kindRenew, seat, &pb.Message{Index: new(p.held.Tokens[seat]), Term: &now, Context: []byte(c.membership())})
+			m := p.marked.showing(seat)
+			m.Term, m.Context = new(uint64(c.config.Clocks().SinceBoot)), []byte(c.membership())
+			c.sendToken(kindRenew, seat, m)
 		}
 	}
 }

@@ -92,6 +92,29 @@ func TestRuleALateRequestRenewsNoTokenThatAnHeirHasUsed(t *testing.T) {
 	s.require(s.tokenFor(trustedPeer(3), members) != value, "its first holder is told another value")
 }
 
+func TestRuleAMarkFromBeforeALaterRenewalIsNotHonoured(t *testing.T) {
+	holder, witness := asTrusted(t, 3), asTrusted(t, 3)
+	renew := func() Mark {
+		holder.sent = nil
+		holder.tick(renewTicks)
+		witness.clocks.SinceBoot += time.Second
+		request := holder.sent[slices.IndexFunc(holder.sent, ofKind(kindRenew))].Raft
+		answer := witness.answerOf(trustedPeer(3), kindRenew, request, kindToken)
+		for seat := range holder.others() {
+			holder.deliver(holder.from(trustedPeer(seat), kindToken, answer))
+		}
+		return holder.Mark()
+	}
+	honoured := func(mark Mark) bool {
+		m := mark.Claim.showing(2)
+		m.Context = make([]byte, 8*maxLine)
+		return witness.answerOf(restartedPeer(3, 1), kindReturn, m, kindHonoured) != nil
+	}
+	snapshot, beforeLastAnswer, _ := renew(), renew(), renew()
+	witness.require(!honoured(snapshot), "a snapshot of a replica that ran on is refused")
+	witness.require(honoured(beforeLastAnswer), "a replica may crash before the last answer reaches it")
+}
+
 // given is a witness's clocks as it gives a token.
 var given = Reading{time.Minute, time.Hour}
 

@@ -70,7 +70,7 @@ func (m *nemesis) goBack(n *node) {
 			m.restart(witness)
 		}
 		n.start()
-		m.runUntil(pick(m.world, second, heirWait, heirWait), n.trusted)
+		m.runUntil(pick(m.world, second, 7*second, heirWait, heirWait), n.trusted)
 		m.cutOnly(lagging...)
 		m.run(pick(m.world, 0, 2*second, 2*second))
 		copies = append(copies, m.halt(n)...)
@@ -114,6 +114,7 @@ func TestMutantsOfCrashesLoseCommits(t *testing.T) {
 		{"the heir of a full set waits", "heir.go", "copyMayCount || ", "copyMayCount && false || "},
 		{"a token is good for one line", "witness.go", " && t.heirsWithin(line[:]...)", ""},
 		{"a witness notes an admission", "witness.go", "c.tokens[seat].note(incarnation)", "_ = incarnation"},
+		{"the witnesses make a majority", "heir.go", "!c.enough(p.honoured&p.held.witnesses())", "p.honoured == 0"},
 	} {
 		t.Run(r.rule, func(t *testing.T) {
 			t.Parallel()
@@ -184,6 +185,12 @@ func TestACrashAtTheInstantOfAMinoritysDeathNeedsNoOperator(t *testing.T) {
 		victim.crashProcess()
 		w.run(w.random.IntN(5 * second))
 		victim.start()
+		for range pick(w, 0, 0, 1, 3) { // It may crash again while it waits.
+			w.run(second + w.random.IntN(9*second))
+			victim.crashProcess()
+			w.run(w.random.IntN(5 * second))
+			victim.start()
+		}
 		w.commitsWithin(heirWait, "a crash")
 		return w
 	}, *seedCount/20)

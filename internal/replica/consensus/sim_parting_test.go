@@ -139,7 +139,6 @@ func TestMutantsOfCleanStopsLoseCommits(t *testing.T) {
 		{"an admission uses a token up", "witness.go", "c.tokens[seat].note(incarnation)", "_ = incarnation"},
 		{"a vote in a ballot ends a token", "ballot.go", "c.forgetTokens()\n	c.step(m)", "c.step(m)"},
 		{"a replica that leaves takes no more part", "peers.go", "c.parting.leaving && e.kind != kindToken", "false"},
-		{"the witnesses make a majority", "parting.go", "seats.count()+1 >= c.majority()", "true"},
 	} {
 		t.Run(r.rule, func(t *testing.T) {
 			t.Parallel()

@@ -21,6 +21,8 @@ type token struct {
 	value  uint64
 	holder uint64    // the incarnation that was first given it
 	heirs  [4]uint64 // the others that may have counted since
+	// renewed is the latest renewal that the holder is known to have in its mark. A copy of that mark from before is not its heir's.
+	renewed uint64
 }
 
 // note adds an incarnation that may come to count. A token that has too many ends.
@@ -59,6 +61,8 @@ func (c *Core) askedForToken(e Envelope) {
 	holdsIt := t.value != 0 && (t.holder == e.FromIncarnation || t.value == e.Raft.GetIndex())
 	if !holdsIt || !t.heirsWithin(e.FromIncarnation) {
 		*t = token{value: c.random.Uint64() | 1, holder: e.FromIncarnation}
+	} else if t.value == e.Raft.GetIndex() {
+		t.renewed = max(t.renewed, e.Raft.GetLogTerm())
 	}
 	c.answerAsWitness(kindToken, e)
 }
@@ -67,7 +71,8 @@ func (c *Core) shownToken(e Envelope) {
 	seat, line := uint64(e.From), [maxLine + 1]uint64{maxLine: e.FromIncarnation}
 	_, _ = binary.Decode(e.Raft.Context, binary.BigEndian, line[:maxLine]) // An heir of v0.8.0 sends no line.
 	t := &c.tokens[seat]
-	if e.Raft.GetIndex() == t.value && t.heirsWithin(line[:]...) && c.mayHonour(seat, e.Raft.GetReject()) {
+	outdated := len(e.Raft.Context) > 0 && e.Raft.GetLogTerm() < t.renewed
+	if e.Raft.GetIndex() == t.value && !outdated && t.heirsWithin(line[:]...) && c.mayHonour(seat, e.Raft.GetReject()) {
 		t.heirs = [len(t.heirs)]uint64{e.FromIncarnation}
 		c.answerAsWitness(kindHonoured, e)
 	}
