@@ -34,8 +34,9 @@ func TestOldRowsBehindAChangedNameLoseNoConfirmedWrite(t *testing.T) {
 	original, c := startPostgres(t), newCluster(t)
 	url, target := pointedAt(t, original)
 	c.addRemindedShard(2, url)
-	target.Store(copyOf(t, original))
+	copied := copyOf(t, original)
 	c.confirmAndFallSilent()
+	target.Store(copied)
 
 	must.Pass(t, original.Exec("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()"))
 	c.wantStopBeforeAbsence(c.store(), anyKey)

@@ -74,10 +74,12 @@ func TestAPromotedStandbyKnowsTheNameThatItsPrimarySaw(t *testing.T) {
 			t.Parallel()
 			primary, standbys := primaryWith(t, "*", "plain")
 			standby := standbys[0]
-			var statement string
-			must.Pass(t, standby.Scan("SELECT format('ALTER SYSTEM SET primary_conninfo = %L', current_setting('primary_conninfo') || $$ "+setting+"$$)", &statement))
-			must.Pass(t, errors.Join(standby.Exec(statement), standby.Exec("SELECT pg_reload_conf()"),
-				primary.Await("SELECT EXISTS (SELECT FROM pg_stat_replication WHERE sync_state = 'sync' AND replay_lsn IS NOT NULL AND application_name = '"+want+"')")))
+			if setting != "" { // The standby then connects again, under its new name.
+				var statement string
+				must.Pass(t, standby.Scan("SELECT format('ALTER SYSTEM SET primary_conninfo = %L', current_setting('primary_conninfo') || $$ "+setting+"$$)", &statement))
+				must.Pass(t, errors.Join(standby.Exec(statement), standby.Exec("SELECT pg_reload_conf()")))
+			}
+			must.Pass(t, primary.Await("SELECT count(*) = 1 AND bool_and(sync_state = 'sync' AND replay_lsn IS NOT NULL AND application_name = '"+want+"') FROM pg_stat_replication"))
 			before := readingOf(t, open(t, primary.URL(primary.Address), false))
 			primary.Crash()
 			started(standby.Promote())(t)
