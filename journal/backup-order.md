@@ -47,6 +47,9 @@ On real processes, with two shards of three hosts, one client wrote numbered rec
 for 12 s while those clocks were set forward six more times. Then they were set back by 8 s. Of 14 instants at the ends and in the middle of the offered periods, none lacked an earlier write. Of 16 refused ones,
 restored with `--accept-reordering`, 7 did. The slowest write took 0.26 s, where a step used to hold all writes for 3 s.
 
+A model that tested this saw no instant withheld through killed and paused leaders, an upgrade, or 64 busy loops on the servers' four cores. It saw 36 ms withheld once, at a rolling restart.
+A leader that is replaced before its second reading proves nothing, which would explain that, but I did not confirm the cause.
+
 It costs each leader one more call a second to each store server, and each batch one more row to read. I did not time that.
 
 ## Wrong guesses
