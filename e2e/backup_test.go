@@ -52,6 +52,12 @@ func TestAContinuousBackupRestoresATableTheStoreAndEverything(t *testing.T) {
 		c.awaitSettled()
 	}
 	must.Pass(t, os.Rename(target+"/away", target+"/placewell"))
+	// No server has run throughout, so the shards' order is not known again until both have a leader that commits.
+	restarted := time.Now()
+	must.Eventually(t, "the backup has an instant since the crashes", func() bool {
+		backup := c.status().Store.Backup
+		return backup.Problem == "" && backup.AgeSeconds < time.Since(restarted).Seconds()-1
+	})
 	shipped()
 
 	contains(t, c.fails("restore", "table", "counts", target, "--as", "counts"), "a name of its own")

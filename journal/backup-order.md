@@ -48,7 +48,7 @@ for 12 s while those clocks were set forward six more times. Then they were set 
 restored with `--accept-reordering`, 7 did. The slowest write took 0.26 s, where a step used to hold all writes for 3 s.
 
 A model that tested this saw no instant withheld through killed and paused leaders, an upgrade, or 64 busy loops on the servers' four cores. It saw 36 ms withheld once, at a rolling restart.
-A leader that is replaced before its second reading proves nothing, which would explain that, but I did not confirm the cause.
+A leader that is replaced before its second reading proves nothing. I did not confirm that as the cause there, but it withheld about a second when each shard had three leaders within that second.
 
 It costs each leader one more call a second to each store server, and each batch one more row to read. I did not time that.
 
@@ -69,3 +69,4 @@ It costs each leader one more call a second to each store server, and each batch
 | `TestCommitsKeepTheirOrderWhenAShardsClocksAreSetForward`, for the pause | `TestNoInstantIsOfferedAtWhichTheShardsOrderIsWrong`, which allows 10 ms of disorder where that allowed a minute. |
 | The three tests of the managers' relay | The same, and `TestRandomFaultsOfClocksAndLinksReorderNoRestore`. |
 | The helper `tablesAt` | It accepts any order, so the tests of whole transactions still read every instant that they did. |
+| `TestAContinuousBackupRestoresATableTheStoreAndEverything` | It crashes all six store servers within a second, and then asked for the very next instant. In about one run of ten that lay 12 to 26 ms before a new leader's first commit, with no server left from before, and was refused. It now first waits for the backup to have an instant since the crashes. |
