@@ -29,6 +29,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [idle-class](idle-class.md) | A rollout in the kernel's idle class, and its cost on a large fleet |
 | [zone-placement](zone-placement.md) | Keeping calls in their zone |
 | [zone-faults](zone-faults.md) | How work leaves a cut-off or lossy zone, and returns |
+| [zone-cut-collapse](zone-cut-collapse.md) | Why a cut-off zone collapses a fleet at 0.6 of peak, and what admission must do about it |
 | [zone-outages](zone-outages.md) | Why the planner holds its layout through a zone's loss and return |
 | [full-size](full-size.md) | 600 machines at 250,000 requests a second |
 | [rehearsals](rehearsals.md) | Zones and rollouts of v0.7.0 on real machines |
@@ -56,6 +57,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [overload-handshakes](overload-handshakes.md) | Where a storm's CPU goes, handshakes as its signal, and turns for TLS |
 | [overload-echoes](overload-echoes.md) | Why refusals return after a burst, and a cure that was not shown to be better |
 | [overload-floods](overload-floods.md) | Where a collapse's CPU goes, and how a flood now ends |
+| [proxy-collapse](proxy-collapse.md) | Why the shipped HAProxy file stalls when the load rises |
 | [overload-dials](overload-dials.md) | Counting dials, pools that stay stuck, and why 3× still fails |
 | [load-balancer](load-balancer.md) | Keeping HAProxy to the plan, and entering at a key's owner |
 | [express-lane](express-lane.md) | Plain HTTP/1.1 without net/http, and handing it the rest |
@@ -161,6 +163,10 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [settings-hidden-at-sinks](settings-hidden-at-sinks.md) | Where a setting's value is hidden, and what is left as it is |
 | [earlier-releases](earlier-releases.md) | Refusing members and builds of v0.7.0 and older, and opening what they stored |
 | **Checking** | |
+| [pairs-of-events](pairs-of-events.md) | Whether service returns after each pair of ordinary events |
+| [check-hidden-bytes](check-hidden-bytes.md), [check-keys](check-keys.md), [check-uploads](check-uploads.md) | Model-labelled checks of hidden bytes and cursors, of keys and task IDs, and of uploads and hidden settings |
+| [check-old-disks-and-standbys](check-old-disks-and-standbys.md), [check-crash-marks](check-crash-marks.md) | The same for old disks and PostgreSQL's standbys, and for the marks by which a crashed replica counts |
+| [check-earlier-releases](check-earlier-releases.md), [check-founding-and-forecasts](check-founding-and-forecasts.md) | The same for refused upgrades and merged records, and for founding, verdicts and forecasts |
 | [checker](checker.md) | Judging a run from many hosts, and sabotage that proves it can fail |
 | [load-generator](load-generator.md) | An open-loop client that never resends unseen |
 | [fault-trials](fault-trials.md) | The first fault workloads on one host |
