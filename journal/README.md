@@ -167,6 +167,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [check-hidden-bytes](check-hidden-bytes.md), [check-keys](check-keys.md), [check-uploads](check-uploads.md) | Model-labelled checks of hidden bytes and cursors, of keys and task IDs, and of uploads and hidden settings |
 | [check-old-disks-and-standbys](check-old-disks-and-standbys.md), [check-crash-marks](check-crash-marks.md) | The same for old disks and PostgreSQL's standbys, and for the marks by which a crashed replica counts |
 | [check-earlier-releases](check-earlier-releases.md), [check-founding-and-forecasts](check-founding-and-forecasts.md) | The same for refused upgrades and merged records, and for founding, verdicts and forecasts |
+| [check-backup-order](check-backup-order.md) | The same for the backup's order and lost files |
 | [checker](checker.md) | Judging a run from many hosts, and sabotage that proves it can fail |
 | [load-generator](load-generator.md) | An open-loop client that never resends unseen |
 | [fault-trials](fault-trials.md) | The first fault workloads on one host |
@@ -179,7 +180,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [check-errors](check-errors.md), [check-records](check-records.md), [check-store](check-store.md), [check-groups](check-groups.md), [check-promises](check-promises.md), [check-faults](check-faults.md), [check-callers-and-settings](check-callers-and-settings.md) | Model-labelled attempts to break each rule of v0.7.0 |
 | [check-backup](check-backup.md), [check-moves](check-moves.md), [check-overload](check-overload.md), [check-path](check-path.md), [check-rollouts](check-rollouts.md), [check-transactions-in-programs](check-transactions-in-programs.md), [check-transactions-in-the-store](check-transactions-in-the-store.md), [check-zones](check-zones.md) | Model-labelled attempts to break the new features of v0.7.0 |
 | [check-handshakes](check-handshakes.md), [check-idle-class](check-idle-class.md), [check-indexes](check-indexes.md), [check-manual](check-manual.md), [check-tasks](check-tasks.md), [check-writes](check-writes.md) | The same for tasks, indexes, the manual and the later work on speed |
-| [check-meetings](check-meetings.md) | Where transactions, counters, tasks and indexes meet moves and restores |
+| [check-meetings](check-meetings.md) | Where transactions, counters, tasks and indexes meet moves and restores, and where the changes of v0.9.0 meet each other |
 | [check-cases](check-cases.md) | A model-labelled run of every script that shows a former bug |
 | [promises](promises.md) | A model-labelled list of the promises of v0.7.0 |
 | [promises-settled](promises-settled.md) | The 52 places where its manual promised less than the brief, or contradicted itself |

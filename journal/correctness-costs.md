@@ -207,3 +207,18 @@ The fixes after those include a restarted shard's wait for its witnesses, and wr
 | Its CPU for an operation, µs | 136, 133, 134 | 132, 132, 128 |
 
 The differences are within the spread. Transactions and rollouts were not timed.
+
+## The fixes of v0.9.0
+
+We ran `bench/rig/rig workloads/larkspur-atomic.json --packet-us 80 --rollout 0 --memory-scale 0.05 --seed 611` on a quiet 32-core host, with v0.8.0 and 39728f36 in turn. No request failed.
+
+| Figure | v0.8.0 | 39728f36 |
+| --- | --- | --- |
+| A booking's median, ms | 33.0, 32.1, 37.6 | 36.5, 34.5, 33.9 |
+| Its p99, ms | 52.6, 45.7, 65.5 | 59.6, 51.3, 52.6 |
+| CPU of all servers for a request, µs | 2,257, 2,199, 2,286 | 2,246, 2,279, 2,242 |
+| Of that, the store's | 319, 308, 325 | 330, 332, 322 |
+| Packets for a request | 11.3, 11.1, 11.4 | 11.2, 11.2, 11.1 |
+
+Only the store's CPU is outside the old range, by about 3% against the old median. We did not find which change costs that. The runs have no rollout, no continuous backup, no large upload and no record with
+[hidden bytes](hidden-bytes.md), so they say nothing of those.
