@@ -156,7 +156,7 @@ func refusesMembersOf(t *testing.T, e *release) {
 	store.Kill()
 	machine.Kill()
 	r.restartOn(today(), slices.DeleteFunc(r.Members(), func(m *local.Member) bool { return m == store || m == machine })...)
-	r.awaitLog("every manager is upgraded", r.Managers...)
+	r.awaitLog(managersUpgraded, r.Managers...)
 	r.restartOn(e.binaries(t), store, machine)
 	r.install(today(), "placewell")
 	r.awaitLog("runs "+e.refusal(), machine)
@@ -167,3 +167,6 @@ func refusesMembersOf(t *testing.T, e *release) {
 		})
 	})
 }
+
+// managersUpgraded names the release, since the same logs hold the line in which earlier managers raised their own format.
+const managersUpgraded = "closed to earlier releases release=v0.9.0"

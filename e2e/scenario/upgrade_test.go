@@ -127,7 +127,7 @@ func TestUpgradeComesBeforeABuildOfThisRelease(t *testing.T) {
 	r.install(today(), "placewell")
 	r.says(r.deploy(rebuilt), "needs every manager to run v0.9.0")
 	r.restartOn(today(), r.Managers...)
-	r.awaitLog("every manager is upgraded", r.Managers...)
+	r.awaitLog(managersUpgraded, r.Managers...)
 	r.awaitService()
 	r.says(r.deploy(rebuilt), "needs every node to run v0.9.0")
 	r.install(previous.binaries(t), "placewell")
@@ -139,7 +139,7 @@ func TestUpgradeComesBeforeABuildOfThisRelease(t *testing.T) {
 func TestUpgradeIsAskedOfANodeThatJoinsWithTheOlderRelease(t *testing.T) {
 	r := newEarlierRig(t, previous)
 	r.restartOn(today(), slices.Concat(r.Managers, r.Shards[0], r.Machines)...)
-	r.awaitLog("every manager is upgraded", r.Managers...)
+	r.awaitLog(managersUpgraded, r.Managers...)
 	for _, machine := range r.Machines {
 		r.ok("await", machine.Name)
 	}

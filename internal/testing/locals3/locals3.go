@@ -2,8 +2,10 @@
 package locals3
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -37,18 +39,22 @@ func Start(t testing.TB) (kv.BackupTarget, *os.Process) {
 	// The server takes many ports, so it gets an address of its own.
 	dir, host := t.TempDir(), fmt.Sprintf("127.83.%d.%d", rand.IntN(256), 1+rand.IntN(254))
 	must.Pass(t, os.WriteFile(filepath.Join(dir, "s3.json"), fmt.Appendf(nil, identities, accessKey, secretKey), 0o600))
-	// It also names sockets in /tmp after its ports, so those must differ between servers.
-	first := 2000 + 4*rand.IntN(1000)
+	first := freePorts(t, host)
 	server := exec.Command(program, "server", "-dir=.", "-ip="+host, "-ip.bind="+host, "-master.telemetry=false", "-master.peers=none",
 		"-master.volumeSizeLimitMB=1024", "-volume.max=32", "-volume.minFreeSpace=1MiB", "-filer.localSocket=filer.sock",
 		fmt.Sprint("-master.port=", first), fmt.Sprint("-volume.port=", first+1), fmt.Sprint("-filer.port=", first+2), fmt.Sprint("-s3.port=", first+3),
 		"-s3", "-s3.config=s3.json", "-s3.localSocket=s3.sock", "-s3.port.iceberg=0")
 	server.Dir, server.Env = dir, []string{"HOME=" + dir, "TMPDIR=" + dir}
 	server.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	var said bytes.Buffer
+	server.Stdout, server.Stderr = &said, &said
 	must.Pass(t, server.Start())
 	t.Cleanup(func() {
 		must.Pass(t, server.Process.Kill())
 		_ = server.Wait() // It reports the kill.
+		if t.Failed() {
+			t.Logf("SeaweedFS ended with %v, and last said:\n%s", server.ProcessState, said.Bytes()[max(0, said.Len()-4000):])
+		}
 		for i, part := range []string{"master", "volume", "filer", "s3"} {
 			_ = os.Remove(fmt.Sprintf("/tmp/seaweedfs-%s-grpc-%d.sock", part, first+i+grpcOffset)) // Not every version makes them.
 		}
@@ -66,4 +72,27 @@ func Start(t testing.TB) (kv.BackupTarget, *os.Process) {
 		return taken == 3
 	})
 	return kv.BackupTarget{Location: "http://" + endpoint + "/" + bucket + "/store", AccessKey: accessKey, SecretKey: secretKey}, server.Process
+}
+
+// freePorts returns the first of four ports that are free at host, as are their gRPC ports. Some service of the
+// machine may listen on every address. The server also names sockets in /tmp after its ports, so no other test may have the same.
+func freePorts(t testing.TB, host string) (first int) {
+	must.Eventually(t, "some ports are free", func() bool {
+		first = 2000 + 4*rand.IntN(1000)
+		for port := first; port < first+4; port++ {
+			for _, each := range []int{port, port + grpcOffset} {
+				listener, err := net.Listen("tcp", fmt.Sprint(host, ":", each))
+				if err != nil {
+					return false
+				}
+				must.Pass(t, listener.Close())
+			}
+		}
+		claim, err := net.Listen("unix", fmt.Sprint("@placewell-seaweedfs-", first))
+		if err == nil {
+			t.Cleanup(func() { claim.Close() })
+		}
+		return err == nil
+	})
+	return first
 }
