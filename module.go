@@ -59,6 +59,16 @@ func Resumable() Option {
 	return Option{func(m *decl.Module) { m.Resumable = true }}
 }
 
+// Contained declares two things of the module's methods and routes. They have no effect outside its
+// tables, calls and tasks, so they send no mail and charge no card. And work that was not committed
+// leaves nothing in the module's memory that changes a later answer, though it may cache what it has read.
+//
+// The runtime may then run them for work that never takes effect (journal/contained-modules.md).
+// The module's tasks, Background and Job are not covered, and may have any effect.
+func Contained() Option {
+	return Option{func(m *decl.Module) { m.Contained = true }}
+}
+
 // MaxReplicas lets each version run the module on at most n machines.
 func MaxReplicas(n int) Option {
 	return Option{func(m *decl.Module) {

@@ -94,6 +94,9 @@ func (c *compiler) add(m *Module) {
 		c.Description.Resumable = append(c.Description.Resumable, index)
 	}
 
+	if m.Contained {
+		c.Description.Contained = append(c.Description.Contained, index)
+	}
 	problems := slices.Clone(m.Problems)
 	if !moduleName.MatchString(m.Name) || utf8.RuneCountInString(m.Name) > 64 {
 		problems = append(problems, errors.New("a name is 1 to 64 letters, digits, '_' and '-'"))

@@ -26,6 +26,8 @@ type Module struct {
 	Open      func(ctx context.Context, config any) (impl any, err error)
 	// Resumable keeps it open in a standby.
 	Resumable bool
+	// Contained says that its methods and routes act only through tables, calls and tasks.
+	Contained bool
 
 	Bindings   []Binding
 	Routes     []Route

@@ -76,6 +76,8 @@ type Program struct {
 	TellCauses bool
 	// Resumable lists the modules that stay open in a standby. With none, the program has no standby.
 	Resumable []int `cbor:",omitempty" json:",omitempty"`
+	// Contained lists the modules whose methods and routes act only through tables, calls and tasks.
+	Contained []int `cbor:",omitempty" json:",omitempty"`
 	// Settings names the settings that it knows, as MODULE.setting.
 	Settings []string `cbor:",omitempty" json:",omitempty"`
 	// Code says which module a function belongs to.
