@@ -75,7 +75,7 @@ func (x *scene) done(id string, at time.Duration, version uint64, stock int64) {
 	build := fmt.Sprint("b", version)
 	want := x.route.Expect(build, 0, id)
 	want.Counts[0].Count, want.Counts[1].Count = 1, stock
-	body, _ := json.Marshal(workload.Answer{Build: build, Digest: want.Digest, Counts: want.Counts})
+	body, _ := json.Marshal(workload.Answer{Build: build, Digest: want.Digest, Price: want.Price, Counts: want.Counts})
 	x.add(id, history.Attempt{Sent: at, Status: 200, Outcome: history.Done, Version: version, Body: body})
 	x.ran(id, build, at, "0", "0.0.0")
 }
@@ -174,6 +174,7 @@ func TestEachCheckCanFail(t *testing.T) {
 		"an honest run":            {func(*scene) {}, ""},
 		"a faithful replay":        {func(x *scene) { x.replay(func(*history.Attempt) {}) }, ""},
 		"a failure in a fault":     {failAt(54 * s), ""},
+		"a wrong price":            {func(x *scene) { x.edit("a", `"price":`, `"price":1`) }, NeverWrong},
 		"a wrong digest":           {func(x *scene) { x.edit("a", `"digest":"`, `"digest":"0`) }, OneVersion},
 		"a call on another build":  {func(x *scene) { x.log[1] = "a 0.0.0 b2 1\n" }, OneVersion},
 		"the wrong build deployed": {func(x *scene) { x.Rollouts[0].Build = "b3" }, OneVersion},

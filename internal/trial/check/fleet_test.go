@@ -42,7 +42,7 @@ func BenchmarkFleet(b *testing.B) {
 						want.Counts[i].Count = counts[record]
 					}
 				}
-				body, _ := json.Marshal(workload.Answer{Build: "b1", Digest: want.Digest, Counts: want.Counts})
+				body, _ := json.Marshal(workload.Answer{Build: "b1", Digest: want.Digest, Price: want.Price, Counts: want.Counts})
 				r.Attempts = []history.Attempt{{
 					Gateway: strconv.Itoa(random.IntN(600)), Sent: r.Due, Ended: r.Due + time.Duration(random.ExpFloat64()*1e7),
 					Status: 200, Outcome: history.Done, Version: 1, Body: body,

@@ -142,7 +142,8 @@ func (v Violations) checkRollouts(t *history.Timeline) {
 			return back.Do == workload.Rollback && back.Cut > r.Cut && back.Given <= r.Returned &&
 				strings.HasSuffix(r.Err, fmt.Sprintf("version %d was overtaken by a rollback, version %d", r.Version, back.Version))
 		})
-		mayFail := r.Do == workload.BadBuild || r.Undone != 0 || faulty || overtaken || recalled
+		stopped := r.Undone != 0 || r.Do == workload.BadRelease && r.Cut == 0
+		mayFail := r.Do == workload.BadBuild || stopped || faulty || overtaken || recalled
 		if r.Do == workload.Rollback {
 			// Going back over a change of schema is refused if the old build could misread.
 			mayFail = mayFail || len(schemas) == 0 || schemas[len(schemas)-1] != workload.Same

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/placewell/placewell/internal/trial/counter"
@@ -14,6 +16,9 @@ import (
 
 // statuses holds the status that goes with each outcome but done.
 var statuses = map[string]int{history.Refused: 503, history.Failed: 500, history.Unknown: 504, history.Running: 409}
+
+// badRelease begins the label of a build that may be wrong on purpose. checkRollouts sees that it does not stay.
+const badRelease = "f"
 
 // finding is what one request shows by itself.
 type finding struct {
@@ -66,6 +71,8 @@ func examine(r *history.Request) finding {
 	case answer.Build == "":
 	case answer.Digest != want.Digest:
 		f.accuse(OneVersion, "the digest should be "+want.Digest)
+	case answer.Price != want.Price && !strings.HasPrefix(answer.Build, badRelease):
+		f.accuse(NeverWrong, fmt.Sprint("the price should be ", want.Price))
 	case !sameOperations(answer.Counts, want.Counts):
 		f.accuse(NeverWrong, "the counts do not list the request's state operations")
 	default:

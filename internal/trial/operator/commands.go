@@ -134,6 +134,9 @@ func (o *Operator) begin(e workload.Event, build string) (n int, newest uint64) 
 func (o *Operator) give(ctx context.Context, n int, e workload.Event, build program.Build) {
 	var err error
 	args, what := []string{"deploy", filepath.Join(o.Binaries, build.Label)}, "deploy "+build.Label+", schema "+e.Schema
+	if e.Do == workload.BadRelease {
+		what = "deploy " + build.Label + ": " + e.DescribeRelease()
+	}
 	if e.Do == workload.Rollback {
 		what = "rollback"
 		args, err = o.rollback()

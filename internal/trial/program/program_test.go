@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/placewell/placewell/internal/trial/synth"
 	"github.com/placewell/placewell/internal/trial/workload"
 )
 
@@ -24,7 +25,7 @@ func TestEveryKindOfBuildCompiles(t *testing.T) {
 		t.Skip("runs the compiler")
 	}
 	dir := t.TempDir()
-	w.Events = append(w.Events, workload.Event{Do: workload.BadRelease, Percent: new(2.5), Route: w.Routes[0].Name})
+	w.Events = append(w.Events, workload.Event{Do: workload.BadRelease, How: synth.WrongWrites, Percent: new(2.5), Route: w.Routes[0].Name})
 	if err := Compile(t.Context(), w, dir, "/audit"); err != nil {
 		t.Fatal(err)
 	}

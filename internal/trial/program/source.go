@@ -26,7 +26,7 @@ type Build struct {
 	Bad bool
 	// Changes lists each change of schema since the first build.
 	Changes []string
-	// Release, if set, is the event that says which requests it fails.
+	// Release, if set, is the event that says what is wrong with it.
 	Release *workload.Event
 }
 
@@ -90,13 +90,11 @@ type shape struct {
 	Convertible            bool
 }
 
-// Failing returns the percentage of a route's requests that the build fails.
-func (v view) Failing(r *workload.Route) float64 {
-	if e := v.Release; e != nil && (e.Route == "" || e.Route == r.Name) {
-		return *e.Percent
-	}
-	return 0
-}
+// Strikes reports whether the build is a bad release that strikes a route.
+func (v view) Strikes(r *workload.Route) bool { return v.Release != nil && v.Release.Strikes(r) }
+
+// Flawed reports whether the build is a bad release whose flaw reaches a method.
+func (v view) Flawed(m *workload.Method) bool { return v.Release != nil && v.Spoils(v.Release, m) }
 
 // Table is the index of a table's name.
 func (v view) Table(name string) int { return slices.Index(v.Tables, name) }

@@ -15,34 +15,22 @@ var jsonType = []string{"application/json"}
 
 // Answer serves a request that enters at the method. If it returns an error, it
 // has written nothing, and the framework should report the failure.
-func (m *Method) Answer(w http.ResponseWriter, r *http.Request) error {
+func (m *Method) Answer(w http.ResponseWriter, r *http.Request) error { return m.answer(w, r, nil) }
+
+func (m *Method) answer(w http.ResponseWriter, r *http.Request, flaw *Flaw) error {
 	keyText, id := parameters(r.URL.RawQuery)
 	key, err := strconv.ParseUint(keyText, 10, 62)
 	if err != nil || id == "" || strings.Trim(id, idLetters) != "" {
 		http.Error(w, "want ?key=NUMBER&id=TEXT, with letters, digits and - in the text", http.StatusBadRequest)
 		return nil
 	}
-	reply, err := m.Enter(r.Context(), int64(key), id)
+	reply, price, err := flaw.enter(r.Context(), m, int64(key), id)
 	if err != nil {
 		return err
 	}
 	w.Header()["Content-Type"] = jsonType
-	_, _ = w.Write(reply.AppendJSON(make([]byte, 0, 64+96*len(reply.Counts)), m.Build.Label)) // the client has gone
+	_, _ = w.Write(reply.AppendJSON(make([]byte, 0, 80+96*len(reply.Counts)), m.Build.Label, price)) // the client has gone
 	return nil
-}
-
-// OnPurpose is the body of the answers that a bad release gives.
-const OnPurpose = "this release fails on purpose"
-
-// Failing returns an Answer that runs nothing for some of the requests, and answers 500.
-func (m *Method) Failing(percent float64) func(http.ResponseWriter, *http.Request) error {
-	return func(w http.ResponseWriter, r *http.Request) error {
-		if _, id := parameters(r.URL.RawQuery); float64(basis.text(id).text("|fail")>>32%10_000) >= 100*percent {
-			return m.Answer(w, r)
-		}
-		http.Error(w, OnPurpose, http.StatusInternalServerError)
-		return nil
-	}
 }
 
 // parameters needs no unescaping, since a valid key or id has nothing to escape.
@@ -59,12 +47,12 @@ func parameters(query string) (key, id string) {
 }
 
 // AppendJSON appends a request's answer. No name in a workload needs escaping.
-func (r Reply) AppendJSON(b []byte, build string) []byte {
+func (r Reply) AppendJSON(b []byte, build string, price int64) []byte {
 	b = append(append(append(b, `{"build":"`...), build...), `","digest":"`...)
 	for shift := 60; shift >= 0; shift -= 4 {
 		b = append(b, digits[r.Digest>>shift&15])
 	}
-	b = append(b, `","counts":[`...)
+	b = append(strconv.AppendInt(append(b, `","price":`...), price, 10), `,"counts":[`...)
 	for i, c := range r.Counts {
 		if i > 0 {
 			b = append(b, ',')

@@ -59,6 +59,8 @@ type Method struct {
 	RequestItems, ResponseItems int
 	State                       *State
 	Calls                       []Call
+	// Flaw is set in a bad release, if the requests that it strikes may run the method.
+	Flaw *Flaw
 
 	once sync.Once
 	head hash // after "BUILD|module.method|"
@@ -69,6 +71,8 @@ type State struct {
 	Table, Op string
 	ByID      bool
 	Do        func(ctx context.Context, key string) (int64, error)
+	// DoWrong, if set, is Do as a release with WrongWrites does it.
+	DoWrong func(ctx context.Context, key string) (int64, error)
 }
 
 // Call is one entry in a method's list of calls.
@@ -113,6 +117,7 @@ func (m *Method) run(ctx context.Context, r *Request) (Reply, error) {
 	if s := m.Build.Sickness; s != nil {
 		s.suffer(m.Name)
 	}
+	m.Flaw.waste()
 	work(m.Steps, r.PathHash)
 	if err := Sleep(ctx, m.Wait); err != nil {
 		return Reply{}, err
@@ -124,7 +129,11 @@ func (m *Method) run(ctx context.Context, r *Request) (Reply, error) {
 		if !s.ByID {
 			key = r.KeyText()
 		}
-		n, err := s.Do(ctx, key)
+		do := s.Do
+		if s.DoWrong != nil && m.Flaw.strikes(WrongWrites, r.ID) {
+			do = s.DoWrong
+		}
+		n, err := do(ctx, key)
 		if err != nil {
 			return Reply{}, err
 		}

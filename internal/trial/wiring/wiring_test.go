@@ -43,7 +43,7 @@ func TestMethodsGiveTheExpectedAnswersAndLogEachRun(t *testing.T) {
 				route, key, id := w.Routes[n%len(w.Routes)], int64(n*n*n), fmt.Sprintf("id-%d", n)
 				reply, err := methods[route.Method.Index].Enter(t.Context(), key, id)
 				var got workload.Answer
-				if err := errors.Join(err, json.Unmarshal(reply.AppendJSON(nil, "b7"), &got)); err != nil {
+				if err := errors.Join(err, json.Unmarshal(reply.AppendJSON(nil, "b7", 0), &got)); err != nil {
 					t.Fatal(err)
 				}
 				want := route.Expect("b7", key, id)

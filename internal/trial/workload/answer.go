@@ -8,8 +8,10 @@ import (
 
 // Answer is the body of a response.
 type Answer struct {
-	Build  string  `json:"build"`
-	Digest string  `json:"digest"`
+	Build  string `json:"build"`
+	Digest string `json:"digest"`
+	// Price is the same in every good build.
+	Price  int64   `json:"price"`
 	Counts []Count `json:"counts"`
 }
 
@@ -24,6 +26,7 @@ type Count struct {
 // Expected is what a whole run of one request does.
 type Expected struct {
 	Digest string
+	Price  int64
 	// Runs counts the methods that run, the entry included.
 	Runs int
 	// Counts lists the state operations in path order, without their results.
@@ -36,6 +39,7 @@ func (r *Route) Expect(build string, key int64, id string) Expected {
 	w := walk{build: build, id: id}
 	digest := w.run(r.Method, key, append(make([]byte, 0, 64), '0'))
 	w.Digest = string(appendDigest(make([]byte, 0, 16), digest))
+	w.Price = 100 + key%900
 	return w.Expected
 }
 

@@ -72,16 +72,18 @@ type Event struct {
 	// From is whom a partition cuts the target off from, and Way which of their packets it drops.
 	From string `json:"from"`
 	Way  string `json:"way"`
-	// Factor is how many times slower a slow target is.
+	// Factor is how many times slower a slow target is, or how much slower or costlier a bad release.
 	Factor float64 `json:"factor"`
-	// Module falls sick in the way that How names. If it grows, it does so by MiBPerS.
+	// Module falls sick in the way that How names. If it grows, it does so by MiBPerS. Both also describe a bad release.
 	Module  string  `json:"module"`
 	How     string  `json:"how"`
 	MiBPerS float64 `json:"mib_per_s"`
-	// A bad release fails Percent of the requests to Route, or to every route if that is empty.
+	// A bad release strikes Percent of the requests to Route, or to every route if that is empty.
 	// Percent is also the share of packets that are lost, or of calls that are sick.
 	Percent *float64 `json:"percent"`
 	Route   string   `json:"route"`
+	// Seed draws a Random bad release.
+	Seed uint64 `json:"seed"`
 }
 
 // IsFault reports whether the event strikes a target, rather than gives a command.
@@ -185,28 +187,22 @@ func (w *Workload) checkSickness(e *Event) error {
 
 // RoutesThrough lists the routes whose requests may run a module.
 func (w *Workload) RoutesThrough(module string) (names []string) {
-	known := map[*Method]bool{}
-	var reaches func(*Method) bool
-	reaches = func(m *Method) bool {
-		if _, ok := known[m]; !ok {
-			known[m] = m.Module.Name == module || slices.ContainsFunc(m.Calls, func(c *Call) bool { return reaches(c.Method) })
-		}
-		return known[m]
-	}
-	for _, r := range w.Routes {
-		if reaches(r.Method) {
-			names = append(names, r.Name)
-		}
+	for _, r := range w.routesThrough(func(m *Method) bool { return m.Module.Name == module }) {
+		names = append(names, r.Name)
 	}
 	return names
 }
 
-func (w *Workload) checkBadRelease(e *Event) error {
-	if e.Route != "" && !slices.ContainsFunc(w.Routes, func(r *Route) bool { return r.Name == e.Route }) {
-		return fmt.Errorf("route %q: there is no such route", e.Route)
+func (w *Workload) routesThrough(wanted func(*Method) bool) []*Route {
+	known := map[*Method]bool{}
+	var reaches func(*Method) bool
+	reaches = func(m *Method) bool {
+		if _, ok := known[m]; !ok {
+			known[m] = wanted(m) || slices.ContainsFunc(m.Calls, func(c *Call) bool { return reaches(c.Method) })
+		}
+		return known[m]
 	}
-	e.Percent = cmp.Or(e.Percent, new(100.0))
-	return cmp.Or(oneOf("schema", e.Schema, Same), within("percent", *e.Percent, 1, 100))
+	return slices.DeleteFunc(slices.Clone(w.Routes), func(r *Route) bool { return !reaches(r.Method) })
 }
 
 func (w *Workload) parseTarget(text string) (Target, error) {
