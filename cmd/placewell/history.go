@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/manager/phases"
 )
 
 // dirty follows a commit if the source had changes that were not in it.
@@ -23,6 +24,7 @@ func historyCommand() *cobra.Command {
 }
 
 func showRollouts(out io.Writer, rollouts []admin.Rollout) {
+	defer showPhases(out, rollouts)
 	t := newTable(out, "VERSION", "BINARY", "STATE", "REQUESTED", "TO CUT", "TO END", "LONGEST HOLD", "COMMIT", "BY", "NOTE")
 	defer t.end()
 	for _, r := range rollouts {
@@ -34,6 +36,23 @@ func showRollouts(out io.Writer, rollouts []admin.Rollout) {
 		}
 		t.row(r.Version, fmt.Sprintf("%.12s", r.Binary), r.State, r.Requested.Local().Format(time.DateTime),
 			since(r.Cut), since(r.Ended), fmt.Sprintf("%.1f ms", r.MaxHoldMS), shortCommit(r.Commit), cmp.Or(r.Author(), "-"), note(r))
+	}
+}
+
+// showPhases says where the time went while the latest version that was timed started.
+func showPhases(out io.Writer, rollouts []admin.Rollout) {
+	var latest admin.Rollout
+	for _, r := range rollouts {
+		if len(r.Phases) > 0 {
+			latest = r
+		}
+	}
+	t := newTable(out, fmt.Sprint("START OF VERSION ", latest.Version), "MACHINES", "HALF", "90%", "ALL", "WORKING + PAUSED + WAITING", "THE LAST MACHINE")
+	defer t.end()
+	seconds := func(s float64) string { return fmt.Sprintf("%.1fs", s) }
+	divided := func(s phases.Time) string { return fmt.Sprintf("%.2f + %.1f + %.1fs", s.Working, s.Paused, s.Waiting) }
+	for _, p := range latest.Phases {
+		t.row(p.Name, p.Machines, seconds(p.Half), seconds(p.Most), seconds(p.All), divided(p.Typical), divided(p.Last)+" on "+p.LastMachine)
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/manager/fleet"
+	"github.com/placewell/placewell/internal/manager/phases"
 	"github.com/placewell/placewell/internal/manager/planner"
 	"github.com/placewell/placewell/internal/manager/readiness"
 	"github.com/placewell/placewell/internal/manager/records"
@@ -40,6 +41,9 @@ type placer struct {
 	placement atomic.Pointer[readiness.Placement]
 	// conditions is what the planner last said of modules that misbehave.
 	conditions atomic.Pointer[map[notice.Subject]string]
+	// recorder times the version's start, and is nil once that is over or if another leader began it. Phases is its result.
+	recorder *phases.Recorder
+	phases   atomic.Pointer[[]phases.Phase]
 	// asking counts those who wait for the planner.
 	asking atomic.Int32
 
@@ -111,6 +115,9 @@ func (r *leaderState) startPlacer(release *control.Release, blue *placer) *place
 		from = r.plans[slices.Min(slices.Collect(maps.Keys(r.plans)))]
 	}
 	rollouts, unplanned := r.driver.State(), r.plans[release.Version] == nil
+	if unplanned && release.Adopts == 0 {
+		p.recorder = phases.NewRecorder(release.Version, time.Now())
+	}
 	p.mu.Lock() // until there is a planner
 	r.jobs.Go(func() {
 		if from == nil && blue != nil {
@@ -228,6 +235,7 @@ func (p *placer) step() time.Duration {
 	}
 	p.mu.Unlock()
 
+	p.recordPhases(snapshot, plan, rollouts)
 	for _, note := range notes {
 		r.Logger.Info("placement", "version", p.release.Version, "decision", note)
 	}
@@ -246,6 +254,27 @@ func (p *placer) step() time.Duration {
 		r.changed.Ring()
 	}
 	return stepEvery
+}
+
+func (p *placer) recordPhases(snapshot fleet.Snapshot, plan control.Plan, state *rollout.State) {
+	if p.recorder == nil {
+		return
+	}
+	p.recorder.Observe(snapshot, plan)
+	p.phases.Store(new(p.recorder.Phases()))
+	if p.release.Version <= state.Serving.Version {
+		p.recorder = nil
+	}
+}
+
+// phasesOf returns where the time of a version's start went, if that is known.
+func (r *leaderState) phasesOf(version control.Version) []phases.Phase {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if p := r.placers[version]; p != nil && p.phases.Load() != nil {
+		return *p.phases.Load()
+	}
+	return nil
 }
 
 // heldByRollout reports whether a rollout keeps a version's modules where they are. One that

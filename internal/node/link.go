@@ -175,7 +175,8 @@ func (n *node) tellChanges(ctx context.Context, conn *rpc.Conn, told control.Sta
 			return ctx.Err()
 		case <-n.changed:
 		}
-		if status := n.status(); !reflect.DeepEqual(status, told) {
+		status := n.status()
+		if told.Background = status.Background; !reflect.DeepEqual(status, told) {
 			if err := n.tell(ctx, conn, status); err != nil {
 				return err
 			}

@@ -123,6 +123,7 @@ func (n *node) status() control.Status {
 	status := control.Status{Machine: n.config.Machine, Versions: n.supervisor.Status(), Leaving: n.leaving.Load(), Via: n.via}
 	status.Unreachable = n.reach.Problem()
 	status.Slowed, status.Overloaded = n.supervisor.Room()
+	status.Background = n.supervisor.Background()
 	status.Stores, status.Floor, status.Orphans = n.store.Map(), floor, n.locks.Orphans()
 	for _, v := range n.orders.Versions {
 		if status.Oldest == 0 || v.Version < status.Oldest {

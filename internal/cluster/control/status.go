@@ -57,10 +57,18 @@ type Status struct {
 	// Slowed is set while requests leave its background work only a little CPU, and Overloaded while they leave none.
 	Slowed     bool `cbor:",omitempty"`
 	Overloaded bool `cbor:",omitempty"`
+	// Background is as of the last change to any other field.
+	Background Background `cbor:",omitzero"`
 	// Via is the manager through which the node reaches the leader, if it has no direct path.
 	Via string `cbor:",omitempty"`
 	// Notices holds those of the node and of its processes.
 	Notices []notice.Notice `cbor:",omitempty"`
+}
+
+// Background is what a node's background work has taken since the node started.
+type Background struct {
+	// Paused is the time in which the work gave way to requests.
+	CPU, Paused time.Duration
 }
 
 // Exited returns the version up to which the node has no process of its own, and will never start one.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/cluster/notice"
+	"github.com/placewell/placewell/internal/manager/phases"
 	"github.com/placewell/placewell/internal/manager/planner"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/queue"
@@ -224,6 +225,8 @@ type Rollout struct {
 	Retired   time.Time `json:"retired,omitzero"`
 	Gone      time.Time `json:"gone,omitzero"`
 	MaxHoldMS float64   `json:"max_hold_ms"`
+	// Phases says where the time from Started to Cut went. Only the leader that started the version has them, and only while that runs.
+	Phases []phases.Phase `json:"phases,omitempty"`
 }
 
 // Route holds a route's counts under this leader, over all versions.

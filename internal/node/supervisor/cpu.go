@@ -18,6 +18,12 @@ func (s *Supervisor) OwnCPU() time.Duration { return s.ownCPU() }
 // Room reports whether requests leave background work only a little CPU, and whether they leave none.
 func (s *Supervisor) Room() (slowed, overloaded bool) { return s.budget.State() }
 
+// Background returns what background work has taken so far.
+func (s *Supervisor) Background() control.Background {
+	cpu, paused := s.budget.Totals()
+	return control.Background{CPU: cpu, Paused: paused}
+}
+
 func (s *Supervisor) newBudget() *budget.Budget {
 	ticks, own := cores.Read(), s.ownCPU()
 	return budget.New(s.config.Machine.Cores, float64(ticks.Cores), func() budget.Sample {

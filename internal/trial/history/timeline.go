@@ -71,6 +71,29 @@ type Rollout struct {
 	MaxHoldMS float64
 	// Undone is the cut of the runtime's own rollback of it, if there was one.
 	Undone time.Duration
+	// Phases is the leader's account of the version's start, and counts from Started.
+	Phases  []Phase
+	Started time.Duration
+}
+
+// Phase says when half, 90% and all of the machines had finished one phase of a version's start.
+type Phase struct {
+	Name     string  `json:"name"`
+	Machines int     `json:"machines"`
+	Half     float64 `json:"half_s"`
+	Most     float64 `json:"p90_s"`
+	All      float64 `json:"all_s"`
+	// Typical is the mean of the first 90%.
+	Typical     PhaseTime `json:"typical"`
+	Last        PhaseTime `json:"last"`
+	LastMachine string    `json:"last_machine"`
+}
+
+// PhaseTime divides a machine's seconds in one phase. It is paused while it gives way to requests.
+type PhaseTime struct {
+	Working float64 `json:"working_s"`
+	Paused  float64 `json:"paused_s"`
+	Waiting float64 `json:"waiting_s"`
 }
 
 // Fault is one event that struck members.

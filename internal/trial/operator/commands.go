@@ -208,6 +208,9 @@ func (o *Operator) Record(t *history.Timeline) {
 
 func (o *Operator) withTimes(c history.Rollout) history.Rollout {
 	r := o.rollouts[c.Version]
+	if c.Phases = r.Phases; len(r.Phases) > 0 {
+		c.Started = r.Started.Sub(o.origin)
+	}
 	if r.State == "draining" || r.State == "done" {
 		c.Cut, c.MaxHoldMS = r.Cut.Sub(o.origin), r.MaxHoldMS
 	}

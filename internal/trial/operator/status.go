@@ -56,7 +56,8 @@ type rollout struct {
 	State, Reason, Verdict string
 	Rollback               bool
 	Undone                 uint64 `json:"undone_by"`
-	Requested              time.Time
+	Requested, Started     time.Time
+	Phases                 []history.Phase
 	Cut, Ended             time.Time
 	Drained, Retired, Gone time.Time
 	MaxHoldMS              float64 `json:"max_hold_ms"`
@@ -150,6 +151,9 @@ func (o *Operator) remember(s *Status) {
 		}
 		if r.State != known.State && !o.origin.IsZero() {
 			o.Say("version %d: %s", r.Version, strings.TrimSuffix(r.State+": "+r.Reason, ": "))
+		}
+		if r.Phases == nil {
+			r.Phases = known.Phases
 		}
 		o.rollouts[r.Version] = r
 	}

@@ -145,6 +145,9 @@ func (x run) rollout(c history.Rollout) Rollout {
 	if c.Cut != 0 {
 		r.ToCut = seconds(c.Cut - c.Given)
 	}
+	if c.Phases != nil {
+		r.ToStart, r.Phases = seconds(c.Started-c.Given), c.Phases
+	}
 	if c.Undone != 0 {
 		r.BadFor = seconds(c.Undone - c.Cut)
 	}

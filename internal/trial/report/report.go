@@ -92,6 +92,9 @@ type Rollout struct {
 	BeforeP99      Figure `json:"before_p99_ms"`
 	// BadFor is the time from its cut to that of the runtime's own rollback, if there was one.
 	BadFor Figure `json:"bad_for_s,omitempty"`
+	// Phases count from the version's start, which came ToStart after the command.
+	ToStart Figure          `json:"to_start_s,omitempty"`
+	Phases  []history.Phase `json:"phases,omitempty"`
 }
 
 // Fault holds what happened from a fault until the next, or until it can no longer be blamed.

@@ -43,6 +43,7 @@ func (r *Report) Print(out io.Writer) {
 	fmt.Fprintln(out, "\nGroups at the end:")
 	PrintGroups(out, r.Groups)
 	r.printTables(out)
+	r.printPhases(out)
 	r.printTails(out)
 	r.printZones(out)
 	r.Hosts.print(out)

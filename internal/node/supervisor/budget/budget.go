@@ -51,6 +51,8 @@ type Budget struct {
 	settled  time.Time
 	resting  bool
 	slowedAt time.Time
+	// allSpent and allRested only rise.
+	allSpent, allRested time.Duration
 }
 
 // New returns the budget of a machine that was given some of its host's cores. Sample must
@@ -69,6 +71,7 @@ func (b *Budget) Spend(cpu time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.spent += cpu
+	b.allSpent += cpu
 	b.owed += cpu
 	b.settle()
 }
@@ -106,6 +109,13 @@ func (b *Budget) State() (slowed, overloaded bool) {
 	return b.settled.Sub(b.slowedAt) < slowedHold, b.policy.overloadedFor > 0
 }
 
+// Totals returns the CPU that work has used so far, and the time for which it has had to rest.
+func (b *Budget) Totals() (cpu, rested time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.allSpent, b.allRested
+}
+
 // IdleSuffices reports whether there are requests to protect, and CPU is left over once they,
 // other programs and the work itself have had theirs. Otherwise work that waited for idle CPU could starve.
 func (b *Budget) IdleSuffices() bool {
@@ -119,6 +129,12 @@ func (b *Budget) IdleSuffices() bool {
 func (b *Budget) settle() {
 	now := time.Now()
 	paid := time.Duration(b.share * float64(now.Sub(b.settled)))
+	switch {
+	case b.resting && (b.share == 0 || paid <= b.owed):
+		b.allRested += now.Sub(b.settled)
+	case b.resting:
+		b.allRested += time.Duration(float64(b.owed) / b.share)
+	}
 	b.owed, b.settled = min(max(b.owed-paid, -mostCredit), mostDebt), now
 	if elapsed := now.Sub(b.sampled); elapsed >= sampleEvery {
 		b.policy.observe(b.sample(), elapsed, b.spent)
