@@ -19,6 +19,8 @@ type Report struct {
 	// their cores that was not idle.
 	OwnCPU time.Duration `cbor:",omitempty"`
 	Busy   float32       `cbor:",omitempty"`
+	// Usage divides the CPU between the node and the versions. A node of v0.8.0 sends none.
+	Usage Usage `cbor:",omitempty"`
 	// NoStore says that the node cannot reach some shard.
 	NoStore bool `cbor:",omitempty"`
 	// Loss is the part of its host's TCP segments that were lost.
@@ -29,6 +31,9 @@ type Report struct {
 	// TurnedAway counts the requests that the gateway refused before they had a route, and so a version.
 	TurnedAway uint64 `cbor:",omitempty"`
 }
+
+// Usage holds the CPU that each version's processes on a machine have used since they started, and under 0 that of its node.
+type Usage map[Version]time.Duration
 
 // Packets counts those that were sent or received, and those of them that were lost.
 type Packets struct{ All, Lost float32 }

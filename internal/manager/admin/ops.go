@@ -5,6 +5,7 @@ import (
 
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/schema"
+	"github.com/placewell/placewell/internal/manager/judge"
 	"github.com/placewell/placewell/internal/manager/planner"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/rpc"
@@ -89,6 +90,8 @@ type Deploy struct {
 	JudgeFor time.Duration
 	// Exempt names the routes, signals and tasks that are meant to change, and so are not judged.
 	Exempt []string
+	// Margins says by how much the rest may be worse than in the version before.
+	Margins judge.Margins `cbor:",omitzero"`
 	// These are kept in history.
 	Commit, By, Message string
 }

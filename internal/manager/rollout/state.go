@@ -21,6 +21,7 @@ import (
 
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/schema"
+	"github.com/placewell/placewell/internal/manager/judge"
 )
 
 // The bounds on State.
@@ -82,7 +83,9 @@ type Request struct {
 	JudgeFor time.Duration `cbor:",omitempty"`
 	// Exempt names what is meant to change, as judge.Watch does.
 	Exempt []string `cbor:",omitempty"`
-	Note   Note
+	// Margins says by how much it may be worse.
+	Margins judge.Margins `cbor:",omitzero"`
+	Note    Note
 }
 
 // consent takes the build that starts again after a restore for a rollback, so that it removes no field.
