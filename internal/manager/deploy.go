@@ -41,14 +41,14 @@ func (r *leaderState) deploy(ctx context.Context, d admin.Deploy) (admin.Rollout
 	if d.JudgeFor > judge.LongestWatch {
 		return admin.Rollout{}, fmt.Errorf("a version can be judged for at most %v", judge.LongestWatch)
 	}
-	if err := r.checkExempt(d.Exempt, d.Release.Program); err != nil {
+	if err := cmp.Or(d.Margins.Check(), r.checkExempt(d.Exempt, d.Release.Program)); err != nil {
 		return admin.Rollout{}, err
 	}
 	request := rollout.Request{
 		ID: d.ID, Rollback: d.Rollback, AllowBreaking: d.AllowBreaking, KeepSettings: d.KeepSettings && !d.Rollback, Patience: d.Patience,
 		JudgeFor: max(cmp.Or(d.JudgeFor, judge.DefaultWatch), 0), Exempt: d.Exempt, Urgent: d.Urgent, Note: rollout.Note{By: d.By, Message: d.Message},
 	}
-	request.Note.Credential = operatorOf(ctx).Name
+	request.Margins, request.Note.Credential = d.Margins, operatorOf(ctx).Name
 	if d.Rollback {
 		return r.rollBack(ctx, request, d)
 	}

@@ -203,7 +203,7 @@ func (n *node) report(ctx context.Context, conn *rpc.Conn) error {
 			Elapsed: now.Sub(since), CPU: cpu - used, Loss: count.lossSince(counted),
 			Datagrams: count.datagrams.since(counted.datagrams), Segments: count.tcp.since(counted.tcp),
 			OwnCPU: max(own-ownBefore, 0), Busy: float32(1 - ticks.IdleSince(ticksBefore)), NoStore: n.store.Unreachable(),
-			Profiles: append(n.supervisor.TakeProfiles(), n.gateway.TakeProfiles()...),
+			Usage: n.supervisor.Usage(), Profiles: append(n.supervisor.TakeProfiles(), n.gateway.TakeProfiles()...),
 		}
 		turnedAway := n.gateway.TurnedAway()
 		report.TurnedAway = turnedAway - n.turnedAway.Swap(turnedAway)
