@@ -101,6 +101,7 @@ type Gateway struct {
 	isolated      atomic.Bool
 	evacuated     atomic.Bool
 	lossKnown     atomic.Pointer[knownLoss] // nil unless a shard is known to lack writes
+	sampling      atomic.Pointer[sampling]  // nil unless a version is being tried on copies
 	lastLog       atomic.Int64
 	egress        egress
 	origins       originGrants

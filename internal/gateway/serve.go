@@ -124,6 +124,9 @@ func (q *request) end() {
 		g.openEnded.Add(-1)
 	}
 	q.leave()
+	if q.reply.Sampled {
+		q.keepSample()
+	}
 	if q.body != nil {
 		q.body.Free()
 	}
@@ -248,7 +251,7 @@ func (q *request) relayTo(conn rpc.Coalescing) (err error) {
 	}
 	q.called, q.narrow, q.sent = true, q.crowded(), q.now()
 	call.Request, call.Room, call.Narrow, call.Overlapped = q.encoded, q.replyRoom, q.narrow, q.overlap.claim != nil
-	call.Decides = q.match.entry.Atomic && q.attempt != nil
+	call.Decides, call.Sampled = q.match.entry.Atomic && q.attempt != nil, q.drawSample()
 	q.reply, err = call.Forward(&q.life, conn, (*client)(q))
 	q.noteTimed()
 	return err

@@ -80,7 +80,7 @@ func TestAUsersBinaryLinksNoServer(t *testing.T) {
 	if err != nil || !slices.Contains(linked, module+"/internal/agent") {
 		t.Fatalf("go list gave %v, %v", linked, err)
 	}
-	inMemory := []string{"store/kv", "store/memory", "store/shard", "store/engine", "store/walk", "store/queue"}
+	inMemory := []string{"store/kv", "store/memory", "store/shard", "store/engine", "store/walk", "store/queue", "store/scratch"}
 	libraries := regexp.MustCompile(`raft|pebble|pgx|prometheus|opentelemetry`)
 	for _, path := range linked {
 		own, ours := strings.CutPrefix(path, module+"/internal/")

@@ -47,6 +47,9 @@ type Reply struct {
 	Queued time.Duration
 	// Overlapped is zero unless the call was.
 	Overlapped Overlapped
+	// Sampled is set if the call was, and Undo is then the last suffix of its reply.
+	Sampled bool
+	Undo    []byte
 }
 
 // Call is one attempt to have a process run a request.
@@ -59,6 +62,8 @@ type Call struct {
 	Decides bool
 	// Overlapped says that the request has a Claim.
 	Overlapped bool
+	// Sampled says that the request is to be copied.
+	Sampled bool
 
 	stream rpc.Stream
 }
@@ -66,8 +71,11 @@ type Call struct {
 // Forward makes the call, and may be used once. Every error matches either
 // outcome.ErrUnknown or, and then client was not used, outcome.ErrRefused.
 func (c *Call) Forward(ctx context.Context, conn rpc.Coalescing, client Client) (Reply, error) {
-	stream := &c.stream
-	err := conn.Open(ctx, stream, Op, c.Request, c.Room, c.Narrow)
+	stream, op := &c.stream, Op
+	if c.Sampled {
+		op = SampledOp
+	}
+	err := conn.Open(ctx, stream, op, c.Request, c.Room, c.Narrow)
 	if err != nil {
 		return Reply{}, err
 	}
@@ -82,6 +90,9 @@ func (c *Call) Forward(ctx context.Context, conn rpc.Coalescing, client Client) 
 	}
 	var reply Reply
 	reply.Encoded, err = stream.Result()
+	if err == nil && c.Sampled {
+		reply.Encoded, reply.Undo, reply.Sampled = field.CutSuffix(reply.Encoded) // If that fails, so does the rest.
+	}
 	if err == nil && c.Overlapped {
 		reply.Encoded, err = reply.Overlapped.cutFrom(reply.Encoded)
 	}

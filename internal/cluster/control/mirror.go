@@ -1,0 +1,68 @@
+package control
+
+import (
+	"time"
+
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+// Mirror asks a gateway to try a version that is starting on copies of the requests that another serves.
+type Mirror struct {
+	Serving Version
+	// OneIn says, for each route of Serving, of how many requests one is sampled. With 0, none is sampled or copied.
+	OneIn []uint32
+	// Gap is the time from the start of one sample's copies to the next. While it is 0, samples are only kept.
+	Gap time.Duration `cbor:",omitempty"`
+	// Expected lists, for each route, the fields that are meant to change.
+	Expected [][]string `cbor:",omitempty"`
+}
+
+// TellMirrored is a node's call to a manager that has ordered a Mirror. It is made whenever the tally has changed.
+var TellMirrored = rpc.Op[MirrorTally, None](52)
+
+// A MirrorTally is all that one gateway's copies have shown of a version. It has counts and names of fields, and no values.
+type MirrorTally struct {
+	Version Version
+	// Elapsed is the time since the gateway began to take samples.
+	Elapsed time.Duration
+	// Routes is indexed by the routes of the version that serves.
+	Routes []RouteTally
+}
+
+// RouteTally counts the samples of one route.
+type RouteTally struct {
+	// Requests is how many requests its samples stand for.
+	Requests int `cbor:",omitempty"`
+	// Waiting counts the samples whose copies have not ended. Repeating counts those of them that have shown a difference.
+	Waiting   int `cbor:",omitempty"`
+	Repeating int `cbor:",omitempty"`
+	// Compared counts those whose copies all ran to their end. Slow counts those of them on which the new version was always far slower.
+	Compared int `cbor:",omitempty"`
+	Slow     int `cbor:",omitempty"`
+	// OldTime and NewTime are sums over the slow samples.
+	OldTime, NewTime time.Duration `cbor:",omitempty"`
+	// Faults counts those that were given up because of a fault, and Stopped those that the program's own work stopped, by cause.
+	Faults  int            `cbor:",omitempty"`
+	Stopped map[string]int `cbor:",omitempty"`
+	// Fields has the fields in which the copies of some sample did not all agree.
+	Fields map[string]FieldTally `cbor:",omitempty"`
+}
+
+// FieldTally compares one field of the answers, writes or tasks. A round runs a sample on the old version, the new one, and the
+// old again. A sample in which the new version differs gets further rounds.
+type FieldTally struct {
+	// Differed counts the rounds in which the new version alone differed, and Samples the samples that had such a round.
+	Differed int `cbor:",omitempty"`
+	Samples  int `cbor:",omitempty"`
+	// Noise counts the rounds in which one of the old version's copies alone did.
+	Noise int `cbor:",omitempty"`
+	// Added is set if only the new version has the field.
+	Added bool `cbor:",omitempty"`
+	// Example is the request ID of a copy that differed.
+	Example string `cbor:",omitempty"`
+}
+
+// Add adds another tally of the same field.
+func (f FieldTally) Add(other FieldTally) FieldTally {
+	return FieldTally{f.Differed + other.Differed, f.Samples + other.Samples, f.Noise + other.Noise, f.Added || other.Added, max(f.Example, other.Example)}
+}

@@ -1,0 +1,139 @@
+package scratch
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"sync"
+
+	"github.com/placewell/placewell/internal/base/field"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+// Each call of a copy has a stream. The callee writes its operations there, and the caller, which is waiting
+// anyway, has its Host answer them. A message is its length, a number that the answer repeats, a kind and a body.
+
+// The kinds of operation.
+const (
+	opRead  = iota // a kv.Request, answered by a kv.Answer
+	opWrite        // the same
+	opList         // a kv.Listing, answered by a kv.Page
+	opStop         // a Cause
+)
+
+// The kinds of answer.
+const (
+	answered = iota
+	refused  // the body is the reason
+)
+
+// maxMessage is above the size of any request or page.
+const maxMessage = 16 << 20
+
+// A Host answers the operations of a copy. It is a Store, or a Client that passes them on.
+type Host interface {
+	// Do is Get or Swap if r has no Step. The answer of a Swap that loses is Lost.
+	Do(ctx context.Context, r *kv.Request, reads bool) (kv.Answer, error)
+	List(ctx context.Context, from kv.Listing) (kv.Page, error)
+	// Stop says that the copy's result must not be compared.
+	Stop(ctx context.Context, cause Cause)
+}
+
+// Call is conn.Call for a part of a copy. The handler must use NewClient.
+func Call(ctx context.Context, conn rpc.Coalescing, op uint16, request, reply []byte, host Host) ([]byte, error) {
+	var stream rpc.Stream
+	if err := conn.Open(ctx, &stream, op, request, reply, false); err != nil {
+		return nil, err
+	}
+	defer stream.Close()
+	var answering sync.WaitGroup
+	defer answering.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for wire := newWire(&stream); ; {
+		m, err := wire.read()
+		if errors.Is(err, field.ErrMalformed) {
+			_ = stream.Close() // It cannot fail.
+		}
+		if err != nil {
+			return stream.Result()
+		}
+		answering.Go(func() {
+			body, err := answer(ctx, host, m)
+			if m.kind, m.body = answered, body; err != nil {
+				m.kind, m.body = refused, []byte(err.Error())
+			}
+			_ = wire.write(m) // It fails only if the call has ended.
+		})
+	}
+}
+
+func answer(ctx context.Context, host Host, m message) ([]byte, error) {
+	switch m.kind {
+	case opRead, opWrite:
+		var r kv.Request
+		if err := r.Parse(m.body); err != nil {
+			return nil, err
+		}
+		answer, err := host.Do(ctx, &r, m.kind == opRead)
+		if answer.Status.Err() != nil {
+			err = nil // The client makes the same error from the status.
+		}
+		return answer.Append(nil), err
+	case opList:
+		var from kv.Listing
+		if err := from.Parse(m.body); err != nil {
+			return nil, err
+		}
+		page, err := host.List(ctx, from)
+		return page.Append(nil), err
+	case opStop:
+		host.Stop(ctx, cmp.Or(Cause(m.body), Fault))
+		return nil, nil
+	}
+	return nil, field.ErrMalformed
+}
+
+type message struct {
+	number, kind uint64
+	body         []byte
+}
+
+// A wire carries messages. One goroutine may read, and any may write.
+type wire struct {
+	from    *bufio.Reader
+	writing sync.Mutex
+	to      io.Writer
+}
+
+func newWire(stream io.ReadWriter) *wire {
+	return &wire{from: bufio.NewReaderSize(stream, 512), to: stream}
+}
+
+func (w *wire) write(m message) error {
+	whole := field.AppendBytes(nil, append(field.AppendUints(nil, m.number, m.kind), m.body...))
+	w.writing.Lock()
+	defer w.writing.Unlock()
+	_, err := w.to.Write(whole)
+	return err
+}
+
+func (w *wire) read() (message, error) {
+	size, err := binary.ReadUvarint(w.from)
+	if err != nil {
+		return message{}, err
+	}
+	if size > maxMessage {
+		return message{}, field.ErrMalformed
+	}
+	whole := make([]byte, size)
+	if _, err := io.ReadFull(w.from, whole); err != nil {
+		return message{}, err
+	}
+	in := field.Read(whole)
+	return message{in.Uint(), in.Uint(), in.Rest()}, in.End()
+}

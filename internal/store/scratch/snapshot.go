@@ -1,0 +1,128 @@
+// Package scratch is the store of a copy of a request. The copy reads the real data, and its writes
+// go to memory and are thrown away.
+//
+// The store lives in the node that runs the copy. The copy's processes have only a Client, which
+// sends each operation up the chain of calls. Nothing here holds more of the real store than a Source.
+package scratch
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// The limits on what the copies of one request read from the real store.
+const (
+	maxReads     = 500
+	maxReadBytes = 4 << 20
+)
+
+var errTooMuch = errors.New("it reads too much data")
+
+// A Source reads a real store. None of its reads takes a lock, and only a listing waits for one.
+type Source struct {
+	peek    func(context.Context, kv.Key) (kv.Record, error)
+	count   func(context.Context, kv.Key) (least, most int64, _ error)
+	entries func(ctx context.Context, from kv.Key, limit uint64) (kv.Answer, error)
+	list    func(context.Context, kv.Listing) (kv.Page, error)
+}
+
+// ReadOnly returns the reads of a store.
+func ReadOnly(store kv.Store) Source {
+	return Source{
+		peek:  func(ctx context.Context, key kv.Key) (kv.Record, error) { return kv.Peek(ctx, store, key) },
+		count: func(ctx context.Context, key kv.Key) (int64, int64, error) { return kv.Txn{}.Count(ctx, store, key) },
+		entries: func(ctx context.Context, from kv.Key, limit uint64) (kv.Answer, error) {
+			return store.Step(ctx, kv.Write{Key: from}, kv.Step{Kind: kv.StepRange, Number: limit})
+		},
+		list: store.List,
+	}
+}
+
+// A Snapshot is the data from which all the copies of one request start. It is the real
+// data with the request's own writes undone. Each part is read once, when a copy first needs it.
+type Snapshot struct {
+	source Source
+	undo   Undo
+	// found maps what was asked for to a function that returns the answer.
+	found        sync.Map
+	reads, bytes atomic.Int64
+}
+
+// NewSnapshot is given the encoded Undo of a real request. If that failed, its takes and gives are taken not to have happened.
+func NewSnapshot(source Source, undo []byte, failed bool) *Snapshot {
+	s := &Snapshot{source: source}
+	if s.undo.Merge(undo); failed {
+		s.undo.added = nil
+	}
+	return s
+}
+
+// once returns the first answer to a question, which is comparable.
+func once[T any](s *Snapshot, question any, read func() (answer T, bytes int, _ error)) (T, error) {
+	answer, _ := s.found.LoadOrStore(question, sync.OnceValues(func() (answer T, _ error) {
+		if s.reads.Add(1) > maxReads || s.bytes.Load() > maxReadBytes {
+			return answer, errTooMuch
+		}
+		answer, bytes, err := read()
+		s.bytes.Add(int64(bytes))
+		return answer, err
+	}))
+	return answer.(func() (T, error))()
+}
+
+// record returns nil if there is none.
+func (s *Snapshot) record(ctx context.Context, key kv.Key) ([]byte, error) {
+	if former := s.undo.records[key]; former != nil {
+		return former.value, nil
+	}
+	return once(s, key, func() ([]byte, int, error) {
+		record, err := s.source.peek(ctx, key)
+		if record.Revision != 0 && record.Value == nil {
+			record.Value = []byte{}
+		}
+		return record.Value, len(record.Value), err
+	})
+}
+
+func (s *Snapshot) quantity(ctx context.Context, key kv.Key) (int64, error) {
+	return once(s, key, func() (int64, int, error) {
+		_, most, err := s.source.count(ctx, key)
+		return min(max(most-s.undo.added[key], 0), kv.MaxQuantity), 0, err
+	})
+}
+
+func (s *Snapshot) entries(ctx context.Context, from kv.Key, limit uint64) (kv.Answer, error) {
+	type question struct {
+		from  kv.Key
+		limit uint64
+	}
+	return once(s, question{from, limit}, func() (kv.Answer, int, error) {
+		answer, err := s.source.entries(ctx, from, limit)
+		return kv.Answer{Record: kv.Record{Value: answer.Value}}, len(answer.Value), err
+	})
+}
+
+func (s *Snapshot) page(ctx context.Context, from kv.Listing) (kv.Page, error) {
+	from = kv.Listing{From: from.From, Slot: from.Slot}
+	return once(s, from, func() (page kv.Page, bytes int, err error) {
+		page, err = s.source.list(ctx, from)
+		for _, e := range page.Entries {
+			bytes += len(e.Name) + len(e.Value)
+		}
+		return page, bytes, err
+	})
+}
+
+// isOwn reports whether a copy's keys in a space begin absent. Those are of transactions, tasks and index entries.
+func isOwn(key kv.Key) bool { return key.Pinned() }
+
+// isRuntimes reports whether a space has the runtime's own records that tables read, such as the states of indexes.
+func isRuntimes(space string) bool { return strings.HasPrefix(space, "/") }
+
+// isLedger reports whether a space has idempotency keys.
+func isLedger(space string) bool { return strings.HasPrefix(space, "~") }

@@ -1,0 +1,28 @@
+package relay
+
+import (
+	"io"
+	"net/netip"
+
+	"github.com/placewell/placewell/internal/transport/header"
+)
+
+// The operations with which a new version is tried on copies of requests. A process of v0.8.0 has neither.
+const (
+	// SampledOp is Op for a real request that is to be copied. The reply has a last suffix, which says what its writes replaced.
+	SampledOp uint16 = 2
+	// CopyOp runs a copy. Its stream is for the copy's store, so the request and the answer must each be in one piece.
+	CopyOp uint16 = 3
+)
+
+// ParseRequest returns what the client sent of a request that Append has encoded with its body, and without wildcards.
+func ParseRequest(encoded []byte) (Request, error) {
+	h := new(received)
+	if _, _, err := h.decode(encoded); err != nil {
+		return Request{}, err
+	}
+	var local netip.AddrPort
+	_ = local.UnmarshalBinary([]byte(h.localAddr)) // leaves it empty
+	body, err := io.ReadAll(h.Body)
+	return Request{HTTP: &h.Request, Header: header.Of(h.Header, nil), Local: local, Body: body}, err
+}
