@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/placewell/placewell/internal/agent/decl"
 	"github.com/placewell/placewell/internal/agent/host"
@@ -24,6 +25,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/traffic"
 	"github.com/placewell/placewell/internal/agent/txn"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/copied"
 	"github.com/placewell/placewell/internal/cluster/failure"
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/route"
@@ -45,6 +47,8 @@ type Config struct {
 	Machine  string
 	Store    kv.Store
 	Router   Router
+	// Copies is nil unless the program has a copied table, and runs on a node.
+	Copies *copied.View
 	// Failures, if set, is given this process's part of each request that fails.
 	Failures *failure.Book
 	// Divert and TaskDriver are for tests, and may be nil.
@@ -105,6 +109,9 @@ type Agent struct {
 	changing                   sync.Mutex
 	// heir is the rollback that adopted the process while it was stopping, or 0.
 	heir atomic.Uint64
+	// hurried is set while a rollback or a restart waits for the modules to open.
+	hurried atomic.Bool
+	started time.Time
 	// stopping drains every version.
 	stopping context.Context
 	stop     context.CancelFunc
@@ -147,6 +154,7 @@ func New(config Config) *Agent {
 			a.onlyModules = append(a.onlyModules, module)
 		}
 	}
+	a.started = time.Now()
 	a.lease.init()
 	a.serving.init()
 	a.ServeUntil(0)
@@ -159,6 +167,7 @@ func New(config Config) *Agent {
 	a.data = txn.WatchQueues(&leasedStore{config.Store, a.instants, a}, &a.notices)
 	a.session = table.NewSession(table.Config{
 		Store: a.data, Version: config.Version, Gate: a.gate, Begun: beginOperation, Author: a.authorOf, TaskClock: config.TaskDriver.Clock(),
+		Copies: config.Copies,
 	})
 	a.host = host.New(host.Config{
 		Modules: program.Description.Modules, Resumable: program.Description.Resumable, Draining: a.stopping,
@@ -178,6 +187,7 @@ func (a *Agent) Apply(orders control.VersionOrders) {
 	}
 	a.setStage(orders.Version, orders.Stage)
 	a.host.Excuse(orders.OpenWithin)
+	a.hurried.Store(orders.OpenWithin != 0)
 	a.wake(orders.Wake)
 	if orders.Stage < control.Draining && !orders.Settle {
 		a.workload.detached.reopen()

@@ -45,6 +45,9 @@ func (a *Agent) unleased(parent context.Context, e *versionState, module int) *f
 }
 
 func (a *Agent) open(ctx context.Context, module int, replica *host.Replica) error {
+	if err := a.awaitCopies(ctx); err != nil {
+		return err
+	}
 	program := a.config.Program
 	a.workload.detached.openModule(module)
 	life := newReplicaLife(ctx, replica, program.Description.Modules[module].MaxReplicas > 0)

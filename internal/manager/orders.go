@@ -34,6 +34,7 @@ type dispatcher struct {
 	evacuator  evacuation.Controller
 	conditions notice.Conditions
 	lossy      notice.Conditions
+	copies     copyTree
 }
 
 // dispatch holds what the orders for one version are made from.
@@ -71,6 +72,7 @@ func (d *dispatcher) pass() time.Duration {
 	common.SpareManagers = d.healer.round.Load().view.Spares(true)
 	common.ZoneContacts = zoneContacts(snapshot.Nodes)
 	versions := d.prepare(state, placers, snapshot, common.Managers)
+	d.copies.update(time.Now(), state.Serving.Version, placers, snapshot.Nodes, len(common.Stores.Present()))
 	d.mu.Lock()
 	chores := d.assignments
 	common.Recall = d.recall
@@ -83,7 +85,7 @@ func (d *dispatcher) pass() time.Duration {
 		}
 		orders := common
 		orders.Stranded = n.Leaving && !refuge
-		orders.Closed = closed[n.Machine.Name]
+		orders.Closed, orders.Copied = closed[n.Machine.Name], d.copies.orders(n.Machine.Address)
 		for _, v := range versions {
 			orders.Versions = append(orders.Versions, v.orders(n.Machine, chores))
 		}

@@ -24,6 +24,7 @@ import (
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/blob"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/copied"
 	"github.com/placewell/placewell/internal/cluster/enrol"
 	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/cluster/notice"
@@ -34,6 +35,7 @@ import (
 	"github.com/placewell/placewell/internal/gateway/overload"
 	"github.com/placewell/placewell/internal/manager/auditlog"
 	"github.com/placewell/placewell/internal/manager/finder"
+	"github.com/placewell/placewell/internal/node/copier"
 	"github.com/placewell/placewell/internal/node/leasing"
 	"github.com/placewell/placewell/internal/node/logbook"
 	"github.com/placewell/placewell/internal/node/reach"
@@ -71,6 +73,7 @@ type node struct {
 	dialer     *rpc.Dialer
 	blocklist  *enrol.Blocklist
 	store      *kv.Client
+	copier     *copier.Copier
 	gateway    *gateway.Gateway
 	supervisor *supervisor.Supervisor
 	locks      *supervisor.Locks
@@ -126,6 +129,11 @@ func Run(ctx context.Context, config Config) error {
 	if config.Machine.Home, err = readHome(config.Member.Dir); err != nil {
 		return err
 	}
+	copies, err := copied.NewFile()
+	if err != nil {
+		return err
+	}
+	defer copies.Close()
 	datagrams := datagram.ListenBeside(config.Members)
 	defer datagrams.Close()
 	n := &node{
@@ -135,6 +143,9 @@ func Run(ctx context.Context, config Config) error {
 	n.notices.Changed = n.notify
 	n.store = kv.NewClient(n.dialer, config.Machine.Incarnation)
 	defer n.store.Close()
+	n.copier = copier.New(copier.Config{
+		File: copies, Store: n.store, Dialer: n.dialer, Limit: min(config.Machine.ModuleMemory/2, copied.MaxBytes), Notices: &n.notices,
+	})
 	n.gateway = gateway.New(gateway.Config{
 		Store: n.store, Failures: config.Logs.Failures, Retention: config.Retention, Notices: &n.notices, Changed: n.notify,
 		Throttle: config.Clients.throttle, Proxies: config.Proxies, SpoolDir: config.Member.Dir,
@@ -143,6 +154,7 @@ func Run(ctx context.Context, config Config) error {
 	n.supervisor = supervisor.New(supervisor.Config{
 		Machine: config.Machine, Listen: config.Members.Addr().String(), Dialer: n.dialer, Queueing: n.gateway.TakeQueueing,
 		Blobs: blobs, Locks: locks, Logs: config.Logs, Credential: forProcesses, NoReserve: config.NoReserve, Notices: &n.notices, Changed: n.notify,
+		Copies: copies,
 	})
 	n.standing.doubt = n.supervisor.Doubt
 	n.standing.publish = func(rights lease.Rights) {
@@ -152,6 +164,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	n.lease = leasing.New(config.Machine.Incarnation, func(rights lease.Rights) { n.standing.takeRights(clock.Now(), rights) })
 	config.Metrics.Add(n.measure)
+	config.Metrics.Add(n.copier.Measure)
 	n.addProgramMetrics(config.Metrics)
 	witness, err := auditlog.NewWitness(ctx, slog.Default(), config.Member.Dir, auditlog.ToLeader(n.dialer, config.Member.Managers))
 	if err != nil {
@@ -161,6 +174,7 @@ func Run(ctx context.Context, config Config) error {
 	reach.Serve(members, n.dialer)
 	n.reach = reach.Checker{Dialer: n.dialer, Server: members, Listen: n.supervisor.ListenForPeers, Changed: n.noteReach}
 	blobs.ServeDownloads(members)
+	n.copier.Serve(members)
 	probe.Serve(members, blobs, n.dialer)
 	config.Logs.Serve(members)
 	profiling.Serve(ctx, members)
@@ -175,6 +189,7 @@ func (n *node) serve(ctx context.Context, members *rpc.Server) error {
 	group.Go(func() error { return members.Serve(n.config.Members) })
 	group.Go(func() error { return clients.Serve(n.clientListener()) })
 	group.Go(func() error { n.followManager(linked); return nil })
+	group.Go(func() error { n.copier.Run(linked); return nil })
 	group.Go(func() error { n.watchIsolation(linked); return nil })
 	group.Go(func() error {
 		<-ctx.Done()

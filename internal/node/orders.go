@@ -28,6 +28,7 @@ func (n *node) apply(orders control.Orders) {
 	if orders.Stores != nil {
 		n.store.SetMap(orders.Stores)
 	}
+	n.copier.Apply(orders.Copied)
 	for _, version := range impostors(previous, orders) {
 		n.removeVersion(version)
 		n.supervisor.Evict(version)

@@ -24,11 +24,12 @@ func (s *server) register(server *rpc.Server) {
 		mux.Handle(kv.OpList, s.list)
 		mux.Handle(kv.OpTend, s.tend)
 		kv.OpTestify.Handle(mux, s.await)
+		kv.OpFollow.Handle(mux, s.follow)
 		kv.OpSeen.Handle(mux, s.history.seen)
 		kv.OpDescribe.Handle(mux, s.describe)
 		kv.OpSubscribe.Handle(mux, s.relay.subscribe)
 		kv.Forwarded(kv.OpTestify).Handle(mux, s.forwarder.await)
-		s.forwarder.offer(mux, kv.OpGet, kv.OpSwap, kv.OpList, kv.OpTend)
+		s.forwarder.offer(mux, kv.OpGet, kv.OpSwap, kv.OpList, kv.OpTend, uint16(kv.OpFollow))
 	}
 	s.forwarder.offer(all, uint16(kv.OpSpaces), uint16(kv.OpConfigure), uint16(kv.OpReseal), uint16(kv.OpHold), uint16(kv.OpClaim))
 	s.forwarder.offer(all, uint16(kv.OpBegin), uint16(kv.OpStop), uint16(kv.OpRestore), uint16(kv.OpTransfer))

@@ -80,6 +80,7 @@ type server struct {
 	resolver      resolver
 	listTurn      restingTurn
 	choreTurn     restingTurn
+	followTurn    restingTurn
 	intakeTurn    restingTurn
 	relay         *relay
 	forwarder     forwarder
@@ -126,6 +127,7 @@ func Run(ctx context.Context, config Config) error {
 	s.history.last.Store(&last)
 	s.history.shard.Store(uint64(last.Shard))
 	s.listTurn, s.intakeTurn, s.choreTurn = newRestingTurn(), newRestingTurn(), newRestingTurn()
+	s.followTurn = newRestingTurn()
 	s.forwarder.group, _ = storage.(replicated)
 	s.forwarder.pool = kv.NewPool(config.Dialer)
 	s.register(listener)

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/signal"
 	"reflect"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"syscall"
@@ -21,7 +22,9 @@ import (
 	"github.com/placewell/placewell/internal/base/garbage"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/copied"
 	"github.com/placewell/placewell/internal/cluster/failure"
+	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/cluster/scrape"
 	"github.com/placewell/placewell/internal/cluster/testimony"
 	"github.com/placewell/placewell/internal/route"
@@ -69,6 +72,7 @@ func serveNode(ctx context.Context, program *decl.Program) error {
 	// The node reads the log. If it is killed, a line must not end this process before its modules have closed.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	syscall.CloseOnExec(control.LockFD) // The next node should wait for this process, and not for its children.
+	syscall.CloseOnExec(control.CopiesFD)
 	conn, connErr := inherit(control.ControlFD, net.FileConn)
 	peers, peersErr := inherit(control.PeerFD, net.FileListener)
 	locals, localsErr := inherit(control.LocalFD, net.FileListener)
@@ -176,6 +180,12 @@ func join(ctx context.Context, node *rpc.Conn, program *decl.Program, datagrams 
 	if m.credential, err = pki.Decode(orders.Credential); err != nil {
 		return nil, orders, err
 	}
+	var copies *copied.View
+	if slices.ContainsFunc(program.Description.Tables, func(t schema.Table) bool { return t.MaxAge > 0 }) {
+		if copies, err = inherit(control.CopiesFD, copied.OpenView); err != nil {
+			return nil, orders, err
+		}
+	}
 	dialer := &rpc.Dialer{Credential: m.credential, From: setup.DialFrom, Datagrams: datagrams}
 	m.credential.Revoke(orders.Revoked)
 	m.store = kv.NewClient(dialer, setup.Incarnation)
@@ -186,7 +196,7 @@ func join(ctx context.Context, node *rpc.Conn, program *decl.Program, datagrams 
 	m.failures = failure.NewBook(failureCapacity)
 	m.agent = agent.New(agent.Config{
 		Program: program, Settings: values, Version: release.Version, Machine: setup.Machine,
-		Store: m.store, Router: m.router, Failures: m.failures, Yield: true, PaceHeap: m.paceHeap, Changed: m.touch,
+		Store: m.store, Copies: copies, Router: m.router, Failures: m.failures, Yield: true, PaceHeap: m.paceHeap, Changed: m.touch,
 		Admit: func(ctx context.Context) (control.Version, error) {
 			return control.Admit.Call(ctx, node, control.None{})
 		},

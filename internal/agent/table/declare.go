@@ -32,6 +32,8 @@ type Options struct {
 	Merges []Merge
 	// KeepFor, if set, is how long a record is kept after its last write.
 	KeepFor *time.Duration
+	// MaxAge, if set, makes it a copied table.
+	MaxAge *time.Duration
 	// Trusted has the types whose marshalling methods may drop the stored bytes that they do not write back.
 	Trusted []reflect.Type
 	// Private keeps the table out of Declared.
@@ -88,7 +90,7 @@ func declare(prefix, name string, t reflect.Type, options Options) *Declaration 
 	if !validName.MatchString(name) {
 		d.err = errBadName
 	} else {
-		d.err = cmp.Or(d.addForms(t, options), d.setExpiry(options.KeepFor), d.trust(options.Trusted))
+		d.err = cmp.Or(d.addForms(t, options), d.setExpiry(options.KeepFor), d.setMaxAge(options.MaxAge), d.trust(options.Trusted))
 	}
 	if !options.Private {
 		registry.Lock()
@@ -128,6 +130,8 @@ func (d *Declaration) addForms(t reflect.Type, options Options) error {
 				"or delete the state.From if it only adds or removes fields, or use state.Merge if v0.6.0 or older made the change", t, c.Old, c.Options.Number+1)
 		case c.Options.KeepFor != nil:
 			return errors.New("state.KeepFor is an option of the table, and not of state.From")
+		case c.Options.MaxAge != nil:
+			return errors.New("state.Copied is an option of the table, and not of state.From")
 		case c.Up == nil:
 			return fmt.Errorf("the conversion from %s to %s is nil", c.Old, t)
 		case len(d.forms) == maxForms:
@@ -172,6 +176,8 @@ func Describe(tables []Any) ([]schema.Table, error) {
 			described = slices.Insert(described, i, d.schema)
 		case described[i].KeepFor != d.schema.KeepFor:
 			problems = append(problems, fmt.Errorf("table %q is declared twice, with a different state.KeepFor", d.schema.Name))
+		case described[i].MaxAge != d.schema.MaxAge:
+			problems = append(problems, fmt.Errorf("table %q is declared twice, with a different state.Copied", d.schema.Name))
 		case !slices.Equal(described[i].Indexes, d.schema.Indexes):
 			problems = append(problems, fmt.Errorf("table %q is declared twice, with different indexes", d.schema.Name))
 		case !described[i].Equal(d.schema):
@@ -179,7 +185,7 @@ func Describe(tables []Any) ([]schema.Table, error) {
 				d.schema.Name, described[i].Forms[0].Label, d.forms[0].Label))
 		}
 	}
-	return described, errors.Join(problems...)
+	return described, errors.Join(append(problems, checkCopiedCount(described))...)
 }
 
 func (d *Declaration) key(name string) kv.Key { return kv.Key{Space: d.schema.Name, Name: name} }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/placewell/placewell/internal/agent/timing"
 	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/cluster/copied"
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/queue"
@@ -30,6 +31,8 @@ type Config struct {
 	Author func(ctx context.Context) Author
 	// Tables, if it is not nil, stands in for the program's tables.
 	Tables []Any
+	// Copies is nil without a node. Recent then reads from the store.
+	Copies *copied.View
 	// TaskClock is nil outside a test.
 	TaskClock *queue.Clock
 }
@@ -69,6 +72,7 @@ type Session struct {
 	policy   atomic.Pointer[schema.Policy]
 	version  atomic.Uint64
 	cache    recordCache
+	copies   copies
 	// reached is a set of reachedState.
 	reached sync.Map
 	// sharedCipher seals cursors, once the store's secret has been read.
@@ -92,6 +96,7 @@ func NewSession(config Config) *Session {
 		s.declared[t.declaration()] = true
 		t.declaration().inUse.Store(true)
 	}
+	s.openCopies()
 	s.SetVersion(config.Version)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s

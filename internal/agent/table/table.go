@@ -4,6 +4,7 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -69,6 +70,9 @@ func decode[T any](d *Declaration, record []byte, use schema.Use) (value T, err 
 func Put[T any](ctx context.Context, d *Declaration, key string, value T) error {
 	s, err := enter(ctx, d, key, true)
 	defer s.end()
+	if err == nil {
+		err = s.checkRoom(d, s.txn != nil) // In a transaction, Put returns before it has seen the record.
+	}
 	switch {
 	case err != nil:
 		return txn.FailUnawaited(ctx, d.fail(ctx, key, err))
@@ -149,7 +153,7 @@ func modify[T any](ctx context.Context, s operation, d *Declaration, key string,
 		})
 		switch {
 		case last.err == nil:
-			return next, err
+			return next, cmp.Or(err, session.checkRoom(d, len(next) > len(old)))
 		case errors.Is(last.err, ErrDelete):
 			last.value, last.err = new(T), nil
 			return nil, nil

@@ -52,6 +52,7 @@ type Orders struct {
 	Recall uint64 `cbor:",omitempty"`
 	// Revoked lists the certificates that the node and its processes must turn away.
 	Revoked *pki.Revocations `cbor:",omitempty"`
+	Copied  CopiedTables     `cbor:",omitzero"`
 }
 
 // VersionOrders is what the manager wants of one version on one node.

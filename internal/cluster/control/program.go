@@ -48,6 +48,7 @@ const (
 	PeerFD    = 4 // the TCP listener for other machines
 	LocalFD   = 5 // the Unix listener for this machine
 	LockFD    = 6 // a lock that shows the next node that the process still runs
+	CopiesFD  = 7 // the memory of package copied, for a build that is later than v0.8.0
 )
 
 // Program is what a binary declares.
@@ -148,6 +149,8 @@ type Route struct {
 	Atomic bool `cbor:",omitempty" json:",omitempty"`
 	// RequiresKey is for NeedsKey. A member of v0.8.0 drops it, so the route's process checks it too.
 	RequiresKey bool `cbor:",omitempty" json:",omitempty"`
+	// Priority orders the routes in an overload: -1 is shed first, and 1 last. A member of v0.8.0 drops it, and treats all alike.
+	Priority int `cbor:",omitempty" json:",omitempty"`
 }
 
 // KeyRequiredText is the answer to a request that needs an idempotency key and has none.

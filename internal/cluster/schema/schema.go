@@ -62,6 +62,8 @@ type Table struct {
 	Merged []Form `cbor:",omitempty" json:",omitempty"`
 	// KeepFor is how long it asks for a record to be kept after its last write, or 0 for ever.
 	KeepFor time.Duration `cbor:",omitempty" json:",omitempty"`
+	// MaxAge is set if nodes keep a copy of it, and is the greatest age of what the program reads from that.
+	MaxAge time.Duration `cbor:",omitempty" json:",omitempty"`
 	// Indexes has the definition of each, sorted.
 	Indexes []string `cbor:",omitempty" json:",omitempty"`
 	// Refilled has those of the Indexes whose entries depend on this build's marshalling methods, sorted.

@@ -83,12 +83,13 @@ func (s *Supervisor) start(version func() control.Version, binary string, lock *
 	p.cmd.Args[0] = fmt.Sprintf("placewell-version-%d", version())
 	p.cmd.Env = append(s.limits(), os.Environ()...) // the operator's own settings win
 	p.cmd.Env = append(p.cmd.Env, control.RoleEnv+"="+control.RoleAgent)
+	p.cmd.ExtraFiles = append(slices.Clip(inherited), lock) // LockFD
 	// A module may run on any machine, so no machine's zone may show in time.Local. A build of v0.8.0
 	// keeps that zone, or its dates would differ between the nodes that have been upgraded and the rest.
 	if library > release.Previous {
 		p.cmd.Env = append(p.cmd.Env, "TZ=UTC")
+		p.cmd.ExtraFiles = append(p.cmd.ExtraFiles, s.config.Copies) // CopiesFD
 	}
-	p.cmd.ExtraFiles = append(slices.Clip(inherited), lock) // LockFD
 	p.cmd.Stdout = p.exitReason.watch(s.config.Logs.WriterOf(version), settings)
 	p.cmd.Stderr = p.cmd.Stdout
 	// Its own group keeps a terminal's Ctrl-C from it, so that the node can drain first.

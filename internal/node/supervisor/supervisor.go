@@ -44,6 +44,8 @@ type Config struct {
 	Logs   *logbook.Book
 	// Locks are for its processes to inherit. It may be nil.
 	Locks *Locks
+	// Copies is from copied.NewFile, and is for its processes to inherit. It may be nil.
+	Copies *os.File
 	// Credential is the one that processes are given.
 	Credential *pki.Credential
 	// Queueing returns what the gateway's requests have shown since its last call.
@@ -290,7 +292,7 @@ func (s *Supervisor) processOrders(v *version, sl *slot) control.ProcessOrders {
 		peers.Awaited, own.Peers = nil, &peers
 	}
 	orders := s.orders
-	orders.Sequence, orders.Versions = 0, []control.VersionOrders{own}
+	orders.Sequence, orders.Versions, orders.Copied = 0, []control.VersionOrders{own}, control.CopiedTables{}
 	return control.ProcessOrders{
 		Orders: orders, LeasedUntil: s.leasedUntil(v, sl), ServesUntil: servesUntil(s.rights, own), Credential: s.config.Credential.Encode(),
 	}

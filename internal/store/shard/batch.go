@@ -39,6 +39,7 @@ type Batch struct {
 	// elapsed is the time that was seen to pass since the last batch, and wall the time since 1970, or 0.
 	elapsed, wall time.Duration
 	previous      kv.Instant // of the commit before
+	ownedBefore   spans
 
 	// Reserved, if it is set, names the keys that no rider may lock.
 	Reserved func(kv.Key) bool
@@ -67,7 +68,7 @@ func NewBatch(txn engine.Txn, writes []*kv.Request) *Batch {
 		b.advance(surely(b.elapsed))
 	}
 	b.head.reading = reading
-	b.previous = b.head.instant
+	b.previous, b.ownedBefore = b.head.instant, b.settings.owned
 	b.After(b.previous)
 	b.expire(minExpiry + 2*len(writes))
 	return b
@@ -200,6 +201,7 @@ func (b *Batch) putWith(key string, old stored, r kv.Record, e kv.Expiry, more p
 // Finish returns the batch's changes. If idle is set, it changed only the time
 // and nothing waits for the time, so it need not be committed.
 func (b *Batch) Finish() (changes engine.Changes, idle bool, err error) {
+	b.logFollowed()
 	b.saveSessions()
 	b.saveAlarms()
 	b.skipIfInherited()

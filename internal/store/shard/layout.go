@@ -10,8 +10,10 @@
 //	bt                   the timescales on which commits are dated
 //	c                    settings: map, floor and owned slots
 //	d id                 the key of a record that changed while it was being moved
+//	f table              the end of a followed table's change log
 //	g number             a stamp: the revision counter at the latest deletion in some slots
 //	h                    head: format, revision counter, time, instant, progress of expiry
+//	j table id           the change log: the records that one batch changed
 //	l                    generation: its number, and whether the shard has stopped
 //	m                    the managers' seal
 //	n                    the mark of the latest restore

@@ -31,6 +31,8 @@ type settings struct {
 	// The rows of the slots dropped had no alarm with an id above droppedBefore.
 	dropped       spans
 	droppedBefore uint64
+	// followed has the tables whose changes are logged. It is never changed in place.
+	followed []string
 }
 
 // moving returns the span that the shard is giving up.
@@ -61,7 +63,8 @@ func (s *settings) awaited(span kv.Span) spans {
 func (s *settings) append(buf []byte) []byte {
 	// Only rows of generationFormat have these parts.
 	more := len(s.barred) > 0 || s.out != outgoing{} || s.droppedBefore != 0
-	buf = field.AppendUints(buf, s.floor, uint64(s.index), field.Flags(s.settled, s.held, more, len(s.fenced) > 0), uint64(len(s.owned)))
+	flags := field.Flags(s.settled, s.held, more, len(s.fenced) > 0, len(s.followed) > 0)
+	buf = field.AppendUints(buf, s.floor, uint64(s.index), flags, uint64(len(s.owned)))
 	buf = appendSpans(appendSpans(buf, s.leaving), s.owned...)
 	if more {
 		buf = field.AppendUints(buf, s.out.id, s.out.released, uint64(s.out.pause), s.droppedBefore)
@@ -69,7 +72,7 @@ func (s *settings) append(buf []byte) []byte {
 		buf = appendSpans(field.AppendUints(buf, uint64(len(s.barred))), s.barred...)
 		buf = appendSpans(field.AppendUints(buf, uint64(len(s.dropped))), s.dropped...)
 	}
-	buf = s.fenced.append(buf)
+	buf = appendFollowed(s.fenced.append(buf), s.followed)
 	if s.shards != nil {
 		buf = s.shards.Append(buf)
 	}
@@ -102,9 +105,9 @@ func (s *settings) parse(b []byte) (err error) {
 		return nil
 	}
 	in := field.Read(b)
-	var more, fenced bool
+	var more, fenced, followed bool
 	s.floor, s.index = in.Uint(), in.Int(kv.MaxShards)
-	in.Flags(&s.settled, &s.held, &more, &fenced)
+	in.Flags(&s.settled, &s.held, &more, &fenced, &followed)
 	owned := in.Int(kv.Slots)
 	s.leaving, s.owned = readSpan(&in), readSpans(&in, owned)
 	if more {
@@ -113,7 +116,7 @@ func (s *settings) parse(b []byte) (err error) {
 		s.barred = readSpans(&in, in.Int(kv.Slots))
 		s.dropped = readSpans(&in, in.Int(kv.Slots))
 	}
-	s.fenced = readFences(&in, fenced)
+	s.fenced, s.followed = readFences(&in, fenced), readFollowed(&in, followed)
 	if in.More() {
 		s.shards, err = kv.ReadMap(&in)
 	}
