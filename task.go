@@ -47,32 +47,46 @@ func (c TaskContract[A]) Name() string { return c.method.Name }
 // Send stores a task, which runs as a new request on the version that serves when it is due. That is now, unless an
 // option says otherwise. In a transaction Send returns at once, and the task exists only if that commits.
 //
+// A task that sends another must give it the option Named, unless it is Atomic and sends it in its own transaction.
+//
 // An error that matches ErrUnknown means that the task may have been stored, once. After any other, it was not.
-func (c TaskContract[A]) Send(ctx context.Context, arg A, when ...SendOption) error {
+func (c TaskContract[A]) Send(ctx context.Context, arg A, options ...SendOption) error {
 	how := table.Sending{Parent: TaskID(ctx)}
-	switch {
-	case c.method == nil:
+	if c.method == nil {
 		return errors.New("this contract was not made by placewell.Task")
-	case len(when) > 1:
-		return errors.New("a task takes only one of After and At")
-	case len(when) == 1:
-		how.Due = when[0].due
+	}
+	for _, option := range options {
+		if option.due != nil && how.Due != nil || option.name != "" && how.Name != "" {
+			return errors.New("a task takes only one of After and At, and one Named")
+		}
+		if option.due != nil {
+			how.Due = option.due
+		}
+		how.Name += option.name
 	}
 	return table.Send(agent.Lasting(ctx), c.table, arg, how)
 }
 
-// A SendOption says when a task is due.
-type SendOption struct{ due func(now time.Time) time.Time }
+// A SendOption says when a task is due, or which work it is.
+type SendOption struct {
+	due  func(now time.Time) time.Time
+	name string
+}
 
 // After makes a task due after a delay, of up to ten years.
 func After(d time.Duration) SendOption {
-	return SendOption{func(now time.Time) time.Time { return now.Add(d) }}
+	return SendOption{due: func(now time.Time) time.Time { return now.Add(d) }}
 }
 
 // At makes a task due at a time, or now if that has passed.
 func At(t time.Time) SendOption {
-	return SendOption{func(time.Time) time.Time { return t }}
+	return SendOption{due: func(time.Time) time.Time { return t }}
 }
+
+// Named says which piece of its sender's work a task is, such as "instalment 3". The name must not be empty.
+// If a later attempt of the sender gives the same name, kind and argument, it means the same task, and that gets the same TaskID.
+// One attempt cannot send two such tasks. The name has no effect when a request or a job sends the task.
+func Named(name string) SendOption { return SendOption{name: name} }
 
 // A TaskOption changes how tasks are run. It is Retries, Concurrency, Timeout or Atomic.
 type TaskOption interface {
@@ -167,8 +181,7 @@ func BindCron[T any](c TaskContract[time.Time], schedule, zone string, run func(
 // TaskID returns the ID of the task that ctx works for, in any module, or "". Every attempt at
 // one task has the same ID, so it suits an outside system's idempotency key.
 //
-// Another task has that ID only if a later run of the same sender has sent an equal argument of the same kind, which
-// counts as the same task. So an argument that a task sends must name its work, such as the number of an instalment.
+// Another task has that ID only if a later run of the same sender has sent the same task again. See Named.
 func TaskID(ctx context.Context) string {
 	id, _ := agent.TaskAttempt(ctx)
 	return id

@@ -45,8 +45,19 @@ func through(method placewell.Contract[string, struct{}], arg string) func(conte
 	}
 }
 
+// directly sends a child. What follows a "#" in arg is its name.
 func directly(arg string) func(context.Context) error {
-	return func(ctx context.Context) error { return childTask.Send(ctx, arg) }
+	arg, name, _ := strings.Cut(arg, "#")
+	return func(ctx context.Context) error { return childTask.Send(ctx, arg, placewell.Named(name)) }
+}
+
+func inOrder(sends ...func(context.Context) error) func(context.Context) error {
+	return func(ctx context.Context) (err error) {
+		for _, send := range sends {
+			err = errors.Join(err, send(ctx))
+		}
+		return err
+	}
 }
 
 func sideBySide(ctx context.Context, sends ...func(context.Context) error) error {
@@ -59,13 +70,17 @@ func sideBySide(ctx context.Context, sends ...func(context.Context) error) error
 
 // family is a program whose parent task makes one attempt for each function. Each child notes its kind, argument and ID.
 func family(seen *notebook, attempts ...func(context.Context) error) placewelltest.Config {
+	return familyWith(seen, placewell.Retries(len(attempts)-1), attempts...)
+}
+
+func familyWith(seen *notebook, option placewell.TaskOption, attempts ...func(context.Context) error) placewelltest.Config {
 	method := func(run func(context.Context, string) error) func(*struct{}, context.Context, string) (struct{}, error) {
 		return func(_ *struct{}, ctx context.Context, arg string) (struct{}, error) { return struct{}{}, run(ctx, arg) }
 	}
 	child := func(kind string) func(*struct{}, context.Context, string) error {
 		return func(_ *struct{}, ctx context.Context, arg string) (err error) {
 			if rest, found := strings.CutPrefix(arg, "grand"); found {
-				err = childTask.Send(ctx, rest)
+				err = directly(rest + "#only")(ctx)
 			}
 			return errors.Join(err, seen.note(ctx, kind+" "+arg+" "+placewell.TaskID(ctx)))
 		}
@@ -81,7 +96,7 @@ func family(seen *notebook, attempts ...func(context.Context) error) placewellte
 		return nil
 	}
 	return placewelltest.Config{Modules: []placewell.Module{
-		placewell.Define("parents", placewell.New[struct{}], placewell.BindTask(parentTask, parent, placewell.Retries(len(attempts)-1))),
+		placewell.Define("parents", placewell.New[struct{}], placewell.BindTask(parentTask, parent, option)),
 		placewell.Define("children", placewell.New[struct{}], placewell.BindTask(childTask, child("child")), placewell.BindTask(otherChild, child("other"))),
 		placewell.Define("near", placewell.New[struct{}],
 			placewell.Bind(sendNear, method(func(ctx context.Context, arg string) error { return through(sendFar, arg)(ctx) }))),
@@ -107,38 +122,30 @@ func expectIDs(t *testing.T, notes []string, tasks, attempts int) {
 func TestATaskThatRunsAgainGivesItsChildrenTheSameIDs(t *testing.T) {
 	t.Parallel()
 	type attempt = func(context.Context) error
-	other := func(ctx context.Context) error { return otherChild.Send(ctx, "a") }
-	inOrder := func(sends ...attempt) attempt {
-		return func(ctx context.Context) (err error) {
-			for _, send := range sends {
-				err = errors.Join(err, send(ctx))
-			}
-			return err
-		}
-	}
+	other := func(ctx context.Context) error { return otherChild.Send(ctx, "a", placewell.Named("1")) }
 	everyWay := func(ctx context.Context) error {
-		return sideBySide(ctx, directly("a"), through(sendFar, "a"), through(sendFar, "a"), through(sendNear, "a"), through(sendNear, "a"))
+		return sideBySide(ctx, directly("a#5"), through(sendFar, "a#4"), through(sendFar, "a#3"), through(sendNear, "a#2"), through(sendNear, "a#1"))
 	}
 	for name, c := range map[string]struct {
 		tasks    int
 		attempts []attempt
 	}{
-		"in another order": {3, []attempt{inOrder(directly("a"), directly("b"), other), inOrder(other, directly("b"), directly("a"))}},
+		"in another order": {3, []attempt{inOrder(directly("a#1"), directly("b#1"), other), inOrder(other, directly("b#1"), directly("a#1"))}},
 		"equal tasks": {5, []attempt{
-			inOrder(slices.Repeat([]attempt{directly("a")}, 5)...),
+			inOrder(directly("a#1"), directly("a#2"), directly("a#3"), directly("a#4"), directly("a#5")),
 			everyWay,
 			func(ctx context.Context) error { return state.Atomically(ctx, everyWay) },
 		}},
-		"grandchildren": {5, slices.Repeat([]attempt{inOrder(directly("granda"), directly("granda"), directly("a"))}, 2)},
+		"grandchildren": {5, slices.Repeat([]attempt{inOrder(directly("granda#1"), directly("granda#2"), directly("a#only"))}, 2)},
 		"after a transaction that failed": {1, []attempt{
-			directly("a"),
-			func(ctx context.Context) error { return sendsInSecondTransaction(ctx, directly("a")) },
-			func(ctx context.Context) error { return sendsInSecondTransaction(ctx, through(sendNear, "a")) },
-			through(sendTwice, "a"),
+			directly("a#1"),
+			func(ctx context.Context) error { return sendsInSecondTransaction(ctx, directly("a#1")) },
+			func(ctx context.Context) error { return sendsInSecondTransaction(ctx, through(sendNear, "a#1")) },
+			through(sendTwice, "a#1"),
 		}},
 		"beside a transaction that committed": {2, []attempt{
-			inOrder(directly("a"), directly("a")),
-			inOrder(through(sendTwice, "a"), through(sendTwice, "a")),
+			inOrder(directly("a#1"), directly("a#2")),
+			inOrder(through(sendTwice, "a#2"), through(sendTwice, "a#1")),
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -154,45 +161,78 @@ func TestATaskThatRunsAgainGivesItsChildrenTheSameIDs(t *testing.T) {
 	}
 }
 
-// Nothing tells a retry that goes on from one that repeats its work, so equal arguments count as the same task.
-func TestARetryThatGoesOnMustNameEachTasksWork(t *testing.T) {
+func TestARetryThatGoesOnGivesNewWorkNewIDs(t *testing.T) {
 	t.Parallel()
+	payOne := func(ctx context.Context) error {
+		paid, err := instalments.Update(ctx, "booking", func(n *int, _ bool) error { *n++; return nil })
+		return errors.Join(err, childTask.Send(ctx, "an instalment", placewell.Named(strconv.Itoa(paid))))
+	}
+	payTwo := func(ctx context.Context) error {
+		return errors.Join(state.Atomically(ctx, payOne), state.Atomically(ctx, payOne))
+	}
+	var seen notebook
+	p := placewelltest.Start(t, placewelltest.Together, family(&seen, payTwo, payTwo))
+	must.Pass(t, errors.Join(parentTask.Send(p.Context(), ""), p.RunTasks(placewell.DefaultTimeout)))
+	expectIDs(t, seen.take(), 4, 1)
+}
+
+// Nothing tells a retry that goes on from one that repeats its work, so the first attempt is refused unless it says which.
+func TestATaskThatAnAttemptMayLeaveBehindNeedsItsOwnName(t *testing.T) {
+	t.Parallel()
+	const unnamed, used = "placewell.Named(", "under that name"
+	plain := placewell.Retries(0)
 	for name, c := range map[string]struct {
-		argument func(instalment int) string
-		tasks    int
+		option  placewell.TaskOption
+		attempt func(context.Context) error
+		refusal string
+		tasks   int
 	}{
-		"named":   {strconv.Itoa, 4},
-		"unnamed": {func(int) string { return "an instalment" }, 2},
+		"directly":                    {plain, directly("a"), unnamed, 0},
+		"through two calls":           {plain, through(sendNear, "a"), unnamed, 0},
+		"in a transaction of its own": {plain, func(ctx context.Context) error { return state.Atomically(ctx, directly("a")) }, unnamed, 0},
+		"outside an atomic attempt":   {placewell.Atomic(), func(ctx context.Context) error { return directly("a")(state.Outside(ctx)) }, unnamed, 0},
+		"twice under one name":        {plain, inOrder(directly("a#1"), through(sendFar, "a#1")), used, 1},
 	} {
-		payOne := func(ctx context.Context) error {
-			paid, err := instalments.Update(ctx, "booking", func(n *int, _ bool) error { *n++; return nil })
-			return errors.Join(err, childTask.Send(ctx, c.argument(paid)))
-		}
-		payTwo := func(ctx context.Context) error {
-			return errors.Join(state.Atomically(ctx, payOne), state.Atomically(ctx, payOne))
-		}
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			var seen notebook
-			p := placewelltest.Start(t, placewelltest.Together, family(&seen, payTwo, payTwo))
-			must.Pass(t, errors.Join(parentTask.Send(p.Context(), ""), p.RunTasks(placewell.DefaultTimeout)))
-			expectIDs(t, seen.take(), c.tasks, 4/c.tasks)
+			placewelltest.Run(t, familyWith(&seen, c.option, c.attempt), func(t *testing.T, p *placewelltest.Program) {
+				must.Pass(t, parentTask.Send(p.Context(), ""))
+				expectCause(t, p.RunTasks(0), c.refusal)
+				expectIDs(t, slices.DeleteFunc(seen.take(), func(note string) bool { return strings.HasPrefix(note, "failure") }), c.tasks, 1)
+			})
 		})
 	}
 }
 
-func TestWorkThatOutlivesATasksCallStillSends(t *testing.T) {
+func TestAnAtomicTaskNumbersItsEqualTasks(t *testing.T) {
 	t.Parallel()
 	var seen notebook
-	kept := make(chan context.Context, 1)
-	config := family(&seen, through(sendNear, "a"))
+	everyWay := func(ctx context.Context) error {
+		return errors.Join(state.Atomically(ctx, directly("a")), sideBySide(ctx, directly("a"), through(sendFar, "a"), through(sendNear, "a")))
+	}
+	placewelltest.Run(t, familyWith(&seen, placewell.Atomic(), everyWay), func(t *testing.T, p *placewelltest.Program) {
+		must.Pass(t, errors.Join(parentTask.Send(p.Context(), ""), parentTask.Send(p.Context(), ""), p.RunTasks(0)))
+		expectIDs(t, seen.take(), 8, 1)
+	})
+}
+
+func TestWorkThatOutlivesATasksCallGivesTheSameIDs(t *testing.T) {
+	t.Parallel()
+	var seen notebook
+	kept := make(chan context.Context, 2)
+	config := family(&seen, through(sendNear, "a#1"), through(sendNear, "a#1"))
 	config.Fakes = []placewelltest.FakeMethod{placewelltest.Fake(sendFar, func(ctx context.Context, arg string) (struct{}, error) {
 		kept <- context.WithoutCancel(ctx)
-		return struct{}{}, childTask.Send(ctx, arg)
+		return struct{}{}, directly(arg)(ctx)
 	})}
 	placewelltest.Run(t, config, func(t *testing.T, p *placewelltest.Program) {
-		must.Pass(t, errors.Join(parentTask.Send(p.Context(), ""), p.RunTasks(0)))
-		ctx := <-kept
-		must.Pass(t, errors.Join(childTask.Send(ctx, "a"), childTask.Send(ctx, "a"), p.RunTasks(0)))
-		expectIDs(t, seen.take(), 3, 1)
+		must.Pass(t, errors.Join(parentTask.Send(p.Context(), ""), p.RunTasks(placewell.DefaultTimeout)))
+		for range 2 {
+			ctx := <-kept
+			expectCause(t, directly("a")(ctx), "placewell.Named(")
+			must.Pass(t, errors.Join(inOrder(directly("a#2"), directly("a#3"))(ctx), p.RunTasks(0)))
+		}
+		expectIDs(t, seen.take(), 3, 2)
 	})
 }

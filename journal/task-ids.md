@@ -40,7 +40,6 @@ The time at which a task is due is left out, since `After` and `At(time.Now().Ad
 - An argument with `time.Now()` in it is another argument, and so is one whose type a new version has converted. Converting back to hash it was rejected: a lossy conversion would make different tasks equal.
 - A method whose process dies may or may not have committed, so its numbers stay taken. A model that tested this killed a method inside its transaction, and the task's second call then got number 1, where a later run gives 0.
   A message before each commit would only narrow that window. A program that repeats a call after `ErrUnknown` has accepted that it may run twice.
-- A goroutine that outlives a remote call has no stream. Refusing its sends would lose the work of correct programs, so it draws random IDs, which are never shared.
 - A task that first ran under v0.8.0 gave random IDs, which nothing can repeat.
 
 ## A retry that goes on where the last attempt stopped
@@ -56,5 +55,26 @@ It cannot be told from a task that runs `Atomically { tries++; Send(refund) }` a
 | Count in the store the sends that commit beside a write, as the tester proposed | The second program. It also misses instalments whose progress is written after the `Send`, or in another database, and needs rows that last as long as the parent. |
 | Equal arguments from one sender are the same task | The first program, until its argument has the instalment's number |
 
-The last is kept, since it is the only one that a program can satisfy in every case, and it guesses nothing. So it is a contract: the argument names the work.
-The changelog gives it as a step of the upgrade, and `TestARetryThatGoesOnMustNameEachTasksWork` tests both sides of it.
+The last was kept at first, as a contract. But a program that broke it lost work silently, and only after a fault.
+
+## The program names each task
+
+Since the two programs make the same calls, the runtime must be told. `Send` now takes `placewell.Named`, and is refused without it wherever an attempt can leave the task behind and still fail.
+That is everywhere but in the transaction of an atomic task. The attempt's tally decides, so a method in another process is refused in the same way, at no further cost.
+
+| Option | Why it lost or won |
+| --- | --- |
+| Refuse only in a retry | No test of the first attempt shows it, and the first fault then leaves a task that cannot finish |
+| Refuse only if the sender has `Retries` | An operator's `task retry` goes on in just the same way, and is routine after a bad release |
+| Refuse in `TaskID`, so that a program which never calls it need not change | It can only panic. The tasks are stored by then, and no deploy can give them an ID |
+| An option of the sender that says "each attempt begins again" | It is one word to add, and so is added without thought. It gives a retry that goes on no way to be right |
+| Let the name replace the argument in the ID | One name for all the items of a loop would then give them one ID |
+| **Kept:** a name for each send, beside the argument | |
+
+Two equal tasks under one name in one attempt are refused, since that is what a name looks like when it was added only to end the error. A goroutine that outlives a remote call
+cannot be checked for that, but its IDs are now derived like any others, and are no longer random.
+
+The cost is that every task which is not atomic and sends another must be edited when the program is rebuilt, even if it never uses `TaskID`. Builds of v0.8.0 run as before.
+
+`TestATaskThatAnAttemptMayLeaveBehindNeedsItsOwnName` replaces the half of `TestARetryThatGoesOnMustNameEachTasksWork` that asserted the shared IDs. The other tests of IDs now give names, with the same counts,
+and `TestAnAtomicTaskNumbersItsEqualTasks` has the numbers.

@@ -13,6 +13,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/host"
 	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/agent/task"
+	"github.com/placewell/placewell/internal/agent/txn"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/notice"
@@ -118,10 +119,14 @@ func (a *Agent) attemptTask(ctx context.Context, e *versionState, m *method, kin
 	var served *frame
 	work := func(f *frame, replica *host.Replica) error {
 		served = f
-		f.scope.metadata = &metadata{values: map[string]string{attemptKey: t.ID + " " + strconv.Itoa(t.Attempts+1)}, tally: new(table.LocalTally)}
+		tally := new(table.LocalTally)
+		f.scope.metadata = &metadata{values: map[string]string{attemptKey: t.ID + " " + strconv.Itoa(t.Attempts+1)}, tally: tally}
 		setID(&f.scope.request.failures, t.ID)
 		body := func(ctx context.Context) error {
 			started = true
+			if kind.Atomic {
+				tally.Own = txn.Of(ctx).ID()
+			}
 			_, err := m.binding.(*decl.Bound[[]byte, struct{}]).Run(ctx, replica.Value, t.Value)
 			return err
 		}

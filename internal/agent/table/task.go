@@ -35,6 +35,8 @@ type Sending struct {
 	Sent kv.Instant
 	// Parent is the ID of the task whose work this is, if it is one's.
 	Parent string
+	// Name says which piece of that work this is, or is empty.
+	Name string
 }
 
 // Send stores a task. It returns at once if it is in a transaction.

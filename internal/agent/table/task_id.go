@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/base32"
 	"errors"
+	"math"
 	"reflect"
 	"slices"
 	"sync"
@@ -13,8 +14,11 @@ import (
 	"github.com/placewell/placewell/internal/base/field"
 )
 
-// A task that is sent by another gets an ID which is derived from its parent's ID, its kind, its argument and a number.
-// The number counts the equal tasks that the same attempt has sent. Equal tasks are interchangeable, so an attempt
+// A task that is sent by another gets an ID which is derived from its parent's ID, its kind, its argument, and a name or a number.
+//
+// An attempt that fails may leave some of its tasks behind, and the next may repeat them or go on with others that are equal.
+// Only the program knows which, so it must name each. The exception is the transaction of an atomic task, which leaves nothing.
+// There the number counts the equal tasks that the attempt has sent. Equal tasks are interchangeable, so an attempt
 // gives the same IDs whatever the order of its sends, and whichever goroutines and processes make them.
 //
 // Invariant: no two tasks that an attempt was told were stored have one number. A send that fails gives its number back,
@@ -32,11 +36,21 @@ type Tally interface {
 // ErrTallyOutlived is for work that is meant to go on by itself, and that can no longer reach its attempt's process.
 var ErrTallyOutlived = errors.New("the work has outlived the call that led to it")
 
+var (
+	errUnnamed = errors.New("a task that sends another must say which piece of its work that is, since a retry may repeat its work or go on with it; " +
+		`give Send an option such as placewell.Named("instalment 3"), or make the sender Atomic and send in its transaction`)
+	errNameUsed = errors.New("this attempt has already sent an equal task under that name, or may have; give each piece of work its own placewell.Named")
+)
+
+// noNumber is the answer to a take that needs a name, or another one.
+const noNumber = math.MaxUint64
+
 // A TallyChange has a fixed size, so that package binary can send it.
 type TallyChange struct {
 	Kind TallyChangeKind
-	// Task stands for the parent, the kind and the argument.
-	Task [16]byte
+	// Task stands for the parent, the kind, the argument and the name, if it is Named.
+	Task  [16]byte
+	Named bool
 	// Txn is the ID of the transaction, or 0.
 	Txn    uint64
 	Number uint64
@@ -54,6 +68,9 @@ const (
 
 // LocalTally is the Tally in the attempt's own process. The zero value is empty.
 type LocalTally struct {
+	// Own is the ID of the attempt's transaction, if the task is atomic.
+	Own uint64
+
 	mu sync.Mutex
 	// issued counts the numbers of each task, and returned has those that are free again.
 	issued   map[[16]byte]uint64
@@ -86,11 +103,13 @@ func (t *LocalTally) Apply(_ context.Context, change TallyChange) (uint64, error
 	return 0, nil
 }
 
-// take returns the lowest free number.
+// take returns the lowest free number. A named task has only 0.
 func (t *LocalTally) take(change TallyChange) uint64 {
 	switch free := t.returned[change.Task]; {
 	case t.aborted[change.Txn]: // A call has outlasted its transaction, and its task will never exist.
 		return 0
+	case !change.Named && (t.Own == 0 || change.Txn != t.Own), change.Named && len(free) == 0 && t.issued[change.Task] > 0:
+		return noNumber
 	case len(free) > 0:
 		change.Number, t.returned[change.Task] = free[0], free[1:]
 	default:
@@ -127,15 +146,22 @@ func (o *operation) taskID(ctx context.Context, d *Declaration, argument any, ho
 		return rand.Text(), failed, nil
 	}
 	sum := sha256.Sum256(append(pair([]byte(how.Parent), []byte(d.schema.Name)), canonical(reflect.ValueOf(argument).Elem())...))
-	change := TallyChange{Kind: TakeNumber, Task: [16]byte(sum[:])}
+	if how.Name != "" {
+		sum = sha256.Sum256(append(sum[:], how.Name...))
+	}
+	change := TallyChange{Kind: TakeNumber, Task: [16]byte(sum[:]), Named: how.Name != ""}
 	if o.txn != nil {
 		change.Txn = o.txn.ID()
 	}
 	number, err := tally.Apply(ctx, change)
-	if errors.Is(err, ErrTallyOutlived) {
-		return rand.Text(), failed, nil
-	}
-	if o.txn == nil {
+	switch outlived := errors.Is(err, ErrTallyOutlived); {
+	case !change.Named && (outlived || number == noNumber):
+		return "", failed, errUnnamed
+	case number == noNumber:
+		return "", failed, errNameUsed
+	case outlived:
+		number, err = 0, nil
+	case o.txn == nil:
 		failed = func() { tellTally(ctx, TallyChange{Kind: ReturnNumber, Task: change.Task, Number: number}) }
 	}
 	sum = sha256.Sum256(field.AppendUints(sum[:], number))
