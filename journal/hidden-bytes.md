@@ -9,7 +9,7 @@ write has no new holder of its type, since a changed or rebuilt holder looks jus
 
 ## Which bytes does a build not understand?
 
-The runtime can only have the build read the stored bytes and write them again. The options were argued, and only the last two were built.
+The runtime can only have the build read the stored bytes and write them again. The options were argued, and only the last three were built.
 
 | Option | Result |
 | --- | --- |
@@ -18,16 +18,30 @@ The runtime can only have the build read the stored bytes and write them again. 
 | Flip each byte, and see whether the methods notice | It takes quadratic time, and feeds garbage to the program's code. |
 | Store with each value which build wrote it | It costs every value some bytes and a new format. It does not tell a build that reverts a change from one that adds a field, since both are later. |
 | Compare the content, and let the newest build replace any bytes that do not get shorter | Built first. A model that tested it deployed a revert, which dropped a bit of a set of flags. |
-| The same, but only bytes that get longer | Chosen. `state.TrustMethods` says that a type drops bytes on purpose. |
+| The same, but only bytes that get longer | Built second. Padding hid a loss, and a revert took a longer default for a later format. |
+| Compare the content, and never the length. The type says what else it understands | Chosen. `state.TrustMethods` says that a type drops bytes on purpose. |
 
-Content means a permutation, a prefix, or the members of JSON and CBOR and the values of gob. Those cover the usual ways of writing such methods with no word from the program.
+Content means the members of JSON and CBOR and the values of gob. A prefix counted once, but "pro" is a prefix of "provisional", in JSON too. Other bytes may be a later format, a nonce or a default, and the
+methods make the same calls for each. So the write is refused unless the type's method `Understands` accepts the stored bytes. `TrustMethods` alone would have done, but a type that had once gained a field would then
+have had no protection for the next. An option that names the earlier encoder would have been exact, but does nothing for a nonce.
 
-**What cannot be told.** A build that writes more, and other, bytes for a stored value may have a later format or a longer default for a name that it lacks. A version that drains or serves by a rollback is
-refused. The newest is believed, since otherwise no format with a version byte could gain a field. So a revert can lose such a name, if it changes the value that holds it.
-Methods that pad and encrypt hide a loss within the padding. A copy under another key has only what the build read, as it lacks the record's undeclared fields. The manual says all three.
+The price is that a type of the program's own format needs that method as soon as it gains a field, and one that encrypts needs it at once. A `Put` no longer replaces a value that its build cannot read.
+The tests' encodings with a format number, a nonce, gob's map or compression now have the method, and their assertions are unchanged. `TestOnlyATrustedPutReplacesAFieldThatCannotBeRead` asserts the refusal, and then what it did before.
 
 **What is refused, though it is right.** A type that stores the time in seconds, or drops old entries as it reads them, looks like one that lacks a field. It needs `TrustMethods`.
 The option was first for a whole table, and had no effect in a rollback. The tester showed that a rollback was then an outage for such a type. Now it names one type, and always holds.
+
+## What cannot be ended
+
+**An order that only a later build keeps.** gob and protobuf write a map in any order, so the bytes that they write again are a permutation of the stored ones. I first refused those too. An `Update` of
+such a value then fails at random, with no deploy at all, and such failures were once a known bug. So a permutation counts, but only if this build is seen to write that very value in several ways.
+If a later build stores a list in the same bytes, as protobuf allows, the earlier build gets the same input and gives the same output as for a map. That also holds for two names that are anagrams, outside JSON's and CBOR's text.
+One of the two programs must lose. To refuse both every time, each write of any marshalled value would need up to 200 more marshallings to see that it varies, and every such type would need `Understands`.
+This is not one of the contracts, so it stays a known issue, with `TestAnOrderThatOnlyALaterBuildKeeps`.
+
+**A copy under another key.** `Put(b, Get(a))` and a `Put` of an equal value that the program has built give the runtime the same Go value, since the type's methods have left no trace of the rest in it.
+To refuse the first, it would have to refuse every write of an equal value after such a read. No stored byte is dropped, since `a` keeps them until the program deletes it.
+This is the contract that a write stores the value that it is given. `TestACopyUnderAnotherKeyHasWhatItsVersionRead` shows it.
 
 ## Which holder is which?
 

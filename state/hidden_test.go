@@ -3,6 +3,9 @@ package state_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -10,6 +13,7 @@ import (
 
 	"github.com/placewell/placewell"
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/state"
 	"github.com/placewell/placewell/state/statetest"
 )
@@ -82,6 +86,10 @@ func (g *grade) UnmarshalBinary(name []byte) error {
 	case knowsZip:
 	case *g == "gold":
 		*g = "unknown"
+	case *g == "pro":
+		*g = "provisional"
+	case *g == "tier21":
+		*g = "tier12"
 	case *g == "platinum":
 		return errors.New("no such grade")
 	}
@@ -108,6 +116,85 @@ func TestBitsAndNamesThatAnOldVersionLacksAreKept(t *testing.T) {
 		t.Errorf("no retry can succeed after a rollback, but got %v", err)
 	}
 	expectOfNewBuild(next, t, passes, pass{2, 5, "gold"})
+}
+
+func TestARevertKeepsANameThatItReadsAsAnother(t *testing.T) {
+	for _, name := range []grade{"gold", "pro", "tier21", "platinum"} {
+		store, grades, _, next := afterTheNewBuild(t, name)
+		reverted := statetest.NewTable[grade]("t")
+		expectError(t, reverted.Put(store.Deploy(reverted).Context(), "k", "plain"), "nothing was written")
+		expectOfNewBuild(next, t, grades, name)
+	}
+}
+
+func TestPaddingHidesNoLoss(t *testing.T) {
+	siteEncoding = padded
+	defer func() { siteEncoding = jsonEncoding }()
+	store, customers, old, next := afterTheNewBuild(t, customer{Home: lisbon})
+	later := statetest.NewTable[customer]("t")
+	check := func(ctx context.Context, table *state.Table[customer]) {
+		must.Pass(t, change(ctx, table, func(c *customer) { c.Visits++ }))
+		expectError(t, change(ctx, table, func(c *customer) { c.Home.city = "Porto" }), "the field Home", "Understands")
+	}
+	check(old, customers)
+	check(store.Deploy(later).Context(), later)
+	expectOfNewBuild(next, t, customers, customer{2, lisbon})
+}
+
+// A labels is stored with package gob, which writes a map in any order.
+type labels struct{ set map[string]bool }
+
+func (l labels) MarshalBinary() ([]byte, error)     { return gobMarshal(l.set) }
+func (l *labels) UnmarshalBinary(data []byte) error { return gobUnmarshal(data, &l.set) }
+
+func TestAValueThatHoldsAMapIsNeverRefusedForItsOrder(t *testing.T) {
+	_, table, old, _ := afterTheNewBuild(t, labels{map[string]bool{"first": true}})
+	for i := range 50 {
+		must.Pass(t, change(old, table, func(l *labels) { l.set[fmt.Sprint(i)] = true }))
+	}
+}
+
+// A ranking is a set in the old build, which writes it in any order. The new build has given the order a meaning.
+type ranking struct{ letters []byte }
+
+func (r ranking) MarshalBinary() ([]byte, error) {
+	data := slices.Clone(r.letters)
+	if !knowsZip {
+		rand.Shuffle(len(data), reflect.Swapper(data))
+	}
+	return data, nil
+}
+
+func (r *ranking) UnmarshalBinary(data []byte) error {
+	if r.letters = slices.Clone(data); !knowsZip {
+		slices.Sort(r.letters)
+	}
+	return nil
+}
+
+func TestAnOrderThatOnlyALaterBuildKeeps(t *testing.T) {
+	_, table, old, _ := afterTheNewBuild(t, ranking{[]byte("the order of these")})
+	var wrong error
+	if change(old, table, func(r *ranking) { r.letters = append(r.letters, 'z') }) == nil {
+		wrong = errors.New("a build that keeps no order has changed the value")
+	}
+	knownbug.Expect(t, "shuffling-methods-lose-an-order", wrong)
+}
+
+// A write stores the value that it is given, and a value that was read is no different from one that was built.
+func TestACopyUnderAnotherKeyHasWhatItsVersionRead(t *testing.T) {
+	siteEncoding = jsonEncoding
+	_, sites, old, next := afterTheNewBuild(t, lisbon)
+	read, _, err := sites.Get(old, "k")
+	must.Pass(t, errors.Join(err, sites.Put(old, "copy", read)))
+	expectOfNewBuild(next, t, sites, lisbon)
+	asBuild(true, func() {
+		copied, _, wrong := sites.Get(next, "copy")
+		if must.Pass(t, wrong); copied != lisbon {
+			wrong = fmt.Errorf("the copy is %v", copied)
+		}
+		knownbug.Expect(t, "copy-lacks-hidden-bytes", wrong)
+	})
 }
 
 func TestAPutDoesNotReplaceAValueThatItsVersionCannotRead(t *testing.T) {

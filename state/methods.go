@@ -6,9 +6,18 @@ import (
 	"github.com/placewell/placewell/internal/agent/table"
 )
 
+// An Understander is a type that marshals itself, and that may write other bytes than it has read: a later format, or a new
+// nonce. Those look just like a loss, so without this method a write that changes such a value is refused.
+//
+// Understands is called on the value that was read from the stored bytes, which are those that UnmarshalBinary or
+// UnmarshalCBOR was given. It reports whether this build knows all that they hold, say by the number of their format.
+//
+//	func (Address) Understands(stored []byte) bool { return stored[0] <= addressFormat }
+type Understander = table.Understander
+
 // TrustMethods lets a write drop the stored bytes of a T that T's marshalling methods do not write back. Without it,
 // such a value keeps its stored bytes, and a write that changes it is refused. Give it to a table if the methods
-// drop bytes on purpose, as when T has lost a field, has a shorter encoding than before, or stores the time of each write.
+// drop bytes on purpose, as when T has lost a field, or if they keep all that they do not know, as protobuf's do.
 //
 //	var Customers = state.NewTable[Customer]("customers", state.TrustMethods[Address]())
 //

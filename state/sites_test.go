@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"encoding/gob"
 	"encoding/json"
+	"fmt"
 	"io"
 	"strings"
 	"testing"
@@ -46,9 +47,26 @@ func (s *site) UnmarshalBinary(data []byte) error {
 	return nil
 }
 
+// Understands implements state.Understander.
+func (s site) Understands(stored []byte) bool {
+	return siteEncoding.understands != nil && siteEncoding.understands(stored)
+}
+
 type encoding struct {
 	write func(site) []byte
 	read  func([]byte) site
+	// understands is set if a build writes other bytes for a site that it has read whole.
+	understands func([]byte) bool
+}
+
+// telling returns e with methods that say that they understand a site unless it has a zip code which they lack.
+func (e encoding) telling() encoding {
+	e.understands = func(stored []byte) bool { return knowsZip || e.read(stored).zip == "" }
+	return e
+}
+
+func coded(write func(site) []byte, read func([]byte) site) encoding {
+	return encoding{write: write, read: read}
 }
 
 func (s site) fields() map[string]string {
@@ -60,7 +78,7 @@ func (s site) fields() map[string]string {
 }
 
 func byFields(marshal func(any) ([]byte, error), unmarshal func([]byte, any) error) encoding {
-	return encoding{
+	return coded(
 		func(s site) []byte { return must.Get(marshal(s.fields())) },
 		func(data []byte) site {
 			var fields map[string]string
@@ -69,7 +87,7 @@ func byFields(marshal func(any) ([]byte, error), unmarshal func([]byte, any) err
 			}
 			return site{fields["city"], fields["zip"]}
 		},
-	}
+	)
 }
 
 func gobMarshal(value any) ([]byte, error) {
@@ -88,15 +106,15 @@ var jsonEncoding = byFields(json.Marshal, json.Unmarshal)
 var encodings = map[string]encoding{
 	"json": jsonEncoding,
 	"cbor": byFields(cbor.Marshal, cbor.Unmarshal),
-	"gob":  byFields(gobMarshal, gobUnmarshal),
-	"text": {
+	"gob":  byFields(gobMarshal, gobUnmarshal).telling(),
+	"text": coded(
 		func(s site) []byte { return []byte(strings.TrimSuffix(s.city+"|"+s.zip, "|")) },
 		func(data []byte) site {
 			city, zip, _ := strings.Cut(string(data), "|")
 			return site{city, zip}
 		},
-	},
-	"numbered binary": {
+	),
+	"numbered binary": coded(
 		func(s site) []byte {
 			if !knowsZip {
 				return append([]byte{1, byte(len(s.city))}, s.city...)
@@ -106,8 +124,8 @@ var encodings = map[string]encoding{
 		func(data []byte) site {
 			return site{string(data[2 : 2+data[1]]), strings.TrimSuffix(string(data[2+data[1]:]), "\x00")}
 		},
-	},
-	"protobuf without its unknown fields": {
+	).telling(),
+	"protobuf without its unknown fields": coded(
 		func(s site) []byte { return must.Get(proto.Marshal(&typepb.Field{Name: s.city, JsonName: s.zip})) },
 		func(data []byte) site {
 			var message typepb.Field
@@ -116,12 +134,13 @@ var encodings = map[string]encoding{
 			}
 			return site{message.GetName(), message.GetJsonName()}
 		},
-	},
-	"with a nonce": {
+	),
+	"with a nonce": coded(
 		func(s site) []byte { return append([]byte(rand.Text()[:16]), jsonEncoding.write(s)...) },
 		func(data []byte) site { return jsonEncoding.read(data[16:]) },
-	},
-	"compressed": {
+	).telling(),
+	"padded": padded.telling(),
+	"compressed": coded(
 		func(s site) []byte {
 			var buf bytes.Buffer
 			compressor.Reset(&buf)
@@ -132,8 +151,14 @@ var encodings = map[string]encoding{
 		func(data []byte) site {
 			return jsonEncoding.read(must.Get(io.ReadAll(must.Get(gzip.NewReader(bytes.NewReader(data))))))
 		},
-	},
+	).telling(),
 }
+
+// padded stands for encryption: it writes other bytes each time, and always as many.
+var padded = coded(
+	func(s site) []byte { return fmt.Appendf(nil, "%s%-64s", rand.Text()[:16], jsonEncoding.write(s)) },
+	func(data []byte) site { return jsonEncoding.read(data[16:]) },
+)
 
 var compressor = must.Get(gzip.NewWriterLevel(nil, gzip.HuffmanOnly))
 

@@ -5,4 +5,4 @@
   failed if the stored value's `UnmarshalBinary` did, though under v0.6.0 that was the way to mend such a record.
 - **Cause:** `Put` added the stored unknown fields to whatever struct came to their place, and decoded as strictly as `Get`.
 - **Fix:** A `Rest` that has fields is taken as it is. `Put` passes over a declared field that it cannot read, unless the record must be converted.
-- **Test:** `TestPutDoesNotMixTheUnknownFieldsOfTwoStructs` and `TestPutReplacesAFieldThatCannotBeReadAndKeepsTheUnknownOnes`.
+- **Test:** `TestPutDoesNotMixTheUnknownFieldsOfTwoStructs` and `TestOnlyATrustedPutReplacesAFieldThatCannotBeRead`.

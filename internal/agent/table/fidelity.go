@@ -9,55 +9,37 @@ import (
 	"github.com/fxamacker/cbor/v2"
 )
 
-// Only a type's own methods know what its bytes mean. All that the runtime can do is to have this build
-// read the stored bytes and write them again, and to compare the two.
+// Only a type's own methods know what its bytes mean. All that the runtime can do is to have this build read the stored
+// bytes and write them again, and to compare the two. Bytes that differ prove nothing, whatever their length:
+// they may be a later format or a new nonce, and they may be a default for what was not understood. Only the program can say.
 
-// A fidelity says how much of some stored bytes is in what this build writes for them. A greater one is worse.
-type fidelity int
-
-const (
-	// faithful means that all of them are there, perhaps in another order or beside more.
-	faithful fidelity = iota
-	// altered means that something else stands for some of them. That may be a newer format, or a default for what was not understood.
-	// A value that the build cannot read counts too. No program can have changed that, so a Put means to replace it.
-	altered
-	// lossy means that some are gone.
-	lossy
-)
-
-// compareItems compares two items of CBOR. The bytes of MarshalBinary are one byte string.
-func compareItems(stored, again []byte) fidelity {
-	var x, y any
-	if decoding.Unmarshal(stored, &x) != nil || decoding.Unmarshal(again, &y) != nil {
-		return compareRaw(stored, again)
-	}
-	return compareValues(x, y)
+// An Understander is a type that marshals itself, and says whether its methods read all that some stored bytes hold.
+type Understander interface {
+	Understands(stored []byte) bool
 }
 
-// compareBytes goes by content in the formats that describe themselves, since their spelling varies between processes and libraries.
-func compareBytes(stored, again []byte) fidelity {
-	if isPermutation(stored, again) {
-		return faithful
+// A comparer with anyOrder is for methods that have been seen to write one value in several ways, as gob and protobuf write a map.
+type comparer struct{ anyOrder bool }
+
+// holdsItem reports whether one item of CBOR has all of another. The bytes of MarshalBinary are one byte string.
+func (c comparer) holdsItem(stored, again []byte) bool {
+	var x, y any
+	return bytes.Equal(stored, again) || decoding.Unmarshal(stored, &x) == nil && decoding.Unmarshal(again, &y) == nil && c.holdsValue(x, y)
+}
+
+// holdsBytes goes by content in the formats that describe themselves, since their spelling varies between processes and libraries.
+func (c comparer) holdsBytes(stored, again []byte) bool {
+	if bytes.Equal(stored, again) {
+		return true
 	}
 	for _, parse := range []func([]byte) any{parseJSON, parseCBOR, parseGob} {
 		if x, y := parse(stored), parse(again); x != nil && y != nil {
-			return compareValues(x, y)
+			return c.holdsValue(x, y)
 		}
 	}
-	return compareRaw(stored, again)
+	return c.anyOrder && isPermutation(stored, again)
 }
 
-func compareRaw(stored, again []byte) fidelity {
-	switch {
-	case bytes.HasPrefix(again, stored) || isPermutation(stored, again):
-		return faithful
-	case len(again) < len(stored):
-		return lossy
-	}
-	return altered
-}
-
-// isPermutation holds for a map that is written in any order, and for protobuf, which writes unknown fields last.
 func isPermutation(a, b []byte) bool {
 	if len(a) != len(b) {
 		return false
@@ -70,62 +52,37 @@ func isPermutation(a, b []byte) bool {
 	return counts == [256]int{}
 }
 
-// compareValues compares what the parsers give.
-func compareValues(stored, again any) fidelity {
-	if again == nil {
-		return missing(stored)
-	}
-	if reflect.TypeOf(stored) != reflect.TypeOf(again) {
-		return altered
+// holdsValue compares what the parsers give. A map or a list may have gained members.
+func (c comparer) holdsValue(stored, again any) bool {
+	if stored == nil || reflect.TypeOf(stored) != reflect.TypeOf(again) {
+		return stored == nil && again == nil
 	}
 	switch x := stored.(type) {
 	case []byte:
-		return compareBytes(x, again.([]byte))
+		return c.holdsBytes(x, again.([]byte))
 	case string:
-		return compareBytes([]byte(x), []byte(again.(string)))
+		return comparer{}.holdsBytes([]byte(x), []byte(again.(string)))
 	case map[string]any:
-		return compareMaps(x, again.(map[string]any))
+		return holdsMap(c, x, again.(map[string]any))
 	case map[any]any:
-		return compareMaps(x, again.(map[any]any))
+		return holdsMap(c, x, again.(map[any]any))
 	case []any:
-		return compareLists(x, again.([]any))
+		y := again.([]any)
+		return len(y) >= len(x) && slices.EqualFunc(x, y[:len(x)], c.holdsValue)
 	case cbor.Tag:
-		if y := again.(cbor.Tag); x.Number == y.Number {
-			return compareValues(x.Content, y.Content)
+		y := again.(cbor.Tag)
+		return x.Number == y.Number && c.holdsValue(x.Content, y.Content)
+	}
+	return reflect.DeepEqual(stored, again)
+}
+
+func holdsMap[K comparable](c comparer, stored, again map[K]any) bool {
+	for key, value := range stored {
+		if !c.holdsValue(value, again[key]) {
+			return false
 		}
 	}
-	if reflect.DeepEqual(stored, again) {
-		return faithful
-	}
-	return altered
-}
-
-func compareMaps[K comparable](stored, again map[K]any) (worst fidelity) {
-	for key, value := range stored {
-		worst = max(worst, compareValues(value, again[key]))
-	}
-	return worst
-}
-
-func compareLists(stored, again []any) (worst fidelity) {
-	if len(again) < len(stored) {
-		return lossy
-	}
-	for i, value := range stored {
-		worst = max(worst, compareValues(value, again[i]))
-	}
-	return worst
-}
-
-// missing judges the loss of a value. A zero may have been left out to save space, or may have been a pointer's.
-func missing(stored any) fidelity {
-	switch stored {
-	case nil:
-		return faithful
-	case "", false, uint64(0), json.Number("0"):
-		return altered
-	}
-	return lossy
+	return true
 }
 
 // parseJSON returns nil unless data is an object or an array.
@@ -196,23 +153,46 @@ func readGobUint(data []byte) (n uint64, rest []byte, ok bool) {
 type reading struct {
 	stored []byte
 	// again is what it writes for them, or nil if it cannot read or write the value.
-	again    []byte
-	value    any
-	fidelity fidelity
+	again []byte
+	// understood is set if that has all of the stored bytes, or if the type says that it has read them all.
+	understood bool
 }
 
 func readAgain(p *part, stored []byte) *reading {
-	r := &reading{stored: stored, value: p.unmarshal(stored), fidelity: altered}
-	switch r.again = r.marshal(); {
-	case bytes.Equal(r.again, stored):
-		r.fidelity = faithful
-	case r.again != nil:
-		// A format that has gained a field is longer. Nothing else explains other bytes in the place of the stored ones.
-		if r.fidelity = compareItems(stored, r.again); r.fidelity == altered && len(r.again) <= len(stored) {
-			r.fidelity = lossy
-		}
+	r, value := &reading{stored: stored}, p.unmarshal(stored)
+	if value != nil {
+		_, _ = guard(func([]byte) (_ []byte, err error) { // An error or a panic leaves the bytes not understood.
+			r.again, err = appendMarshalled(nil, reflect.ValueOf(value).Elem())
+			r.understood = err == nil && (comparer{}.holdsItem(stored, r.again) || saysItUnderstands(value, stored) ||
+				comparer{anyOrder: true}.holdsItem(stored, r.again) && varies(value))
+			return nil, err
+		}, nil)
 	}
 	return r
+}
+
+// varies reports whether a value's methods write it in more than one way.
+func varies(value any) bool {
+	first, _ := cbor.Marshal(value) // It has been marshalled before.
+	for range marshalSamples {
+		if sample, err := cbor.Marshal(value); err == nil && !bytes.Equal(sample, first) {
+			return true
+		}
+	}
+	return false
+}
+
+// saysItUnderstands asks a value about the bytes that its UnmarshalCBOR or UnmarshalBinary was given.
+func saysItUnderstands(value any, item []byte) bool {
+	asked, ok := value.(Understander)
+	if !ok {
+		return false
+	}
+	if _, isCBOR := value.(cbor.Unmarshaler); isCBOR {
+		return asked.Understands(bytes.Clone(item))
+	}
+	var data []byte
+	return decoding.Unmarshal(item, &data) == nil && asked.Understands(data)
 }
 
 // unmarshal returns a pointer to the value, or nil if p's methods do not read data.
@@ -223,30 +203,4 @@ func (p *part) unmarshal(data []byte) any {
 		return nil
 	}
 	return value.Addr().Interface()
-}
-
-func (r *reading) marshal() []byte {
-	if r.value == nil {
-		return nil
-	}
-	data, _ := guard(func([]byte) ([]byte, error) { return appendMarshalled(nil, reflect.ValueOf(r.value).Elem()) }, nil) // An error gives nil.
-	return data
-}
-
-// variesAlike reports whether the methods write other bytes each time, as with a nonce, and as many as were stored.
-// Their length is then all that can be compared. It takes up to the given number of samples.
-func (r *reading) variesAlike(samples int) bool {
-	lengths, varies := []int{len(r.again)}, false
-	for ; samples > 0 && r.again != nil; samples-- {
-		sample := r.marshal()
-		if sample == nil {
-			return false
-		}
-		lengths, varies = append(lengths, len(sample)), varies || !isPermutation(sample, r.again)
-		// The stored bytes may be longer than any sample by chance, so the samples' own spread is allowed.
-		if longest := slices.Max(lengths); varies && len(r.stored) <= 2*longest-slices.Min(lengths) {
-			return true
-		}
-	}
-	return false
 }

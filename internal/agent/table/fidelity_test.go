@@ -24,25 +24,26 @@ func TestBytesAreComparedByWhatTheyHold(t *testing.T) {
 	)
 	for _, test := range []struct {
 		name, stored, again string
-		want                fidelity
+		want                bool
 	}{
-		{"an added member", `{"b": 1}`, `{"a":"","b":1}`, faithful},
-		{"a member for a longer one", `{"zip":"1"}`, `{"country":""}`, lossy},
-		{"an inner member", `[{"a":{"b":1,"c":2}}]`, `[{"a":{"b":1},"added":0}]`, lossy},
-		{"a zero member", `{"a":1,"b":0}`, `{"a":1}`, altered},
-		{"a null member", `{"a":1,"b":null}`, `{"a":1}`, faithful},
-		{"a rounded number", `[9007199254740993]`, `[9007199254740992]`, altered},
-		{"a member of CBOR for a longer one", "\xa1\x61a\x01", "\xa1\x62bb\x00", lossy},
-		{"another number for gob's type", gobOf(t, anotherCity{"Faro"}), gobOf(t, city{"Faro"}), faithful},
-		{"a zero field of gob", gobOf(t, withZip{City: "Faro"}), gobOf(t, city{"Faro"}), faithful},
-		{"a field of gob", gobOf(t, withZip{"Faro", "8"}), gobOf(t, anotherCity{"Faro"}), lossy},
-		{"another order", "\x12\x01b\x0a\x01a", "\x0a\x01a\x12\x01b", faithful},
-		{"an appended field", "Faro", "Faro|", faithful},
-		{"a later format", "\x01Faro", "\x02Faro|", altered},
-		{"a lost field", "Faro|8000", "Faro", lossy},
+		{"an added member", `{"b": 1}`, `{"a":"","b":1}`, true},
+		{"a member for a longer one", `{"zip":"1"}`, `{"country":""}`, false},
+		{"an inner member", `[{"a":{"b":1,"c":2}}]`, `[{"a":{"b":1},"added":0}]`, false},
+		{"a zero member", `{"a":1,"b":0}`, `{"a":1}`, false},
+		{"a null member", `{"a":1,"b":null}`, `{"a":1}`, true},
+		{"a rounded number", `[9007199254740993]`, `[9007199254740992]`, false},
+		{"a member of CBOR for a longer one", "\xa1\x61a\x01", "\xa1\x62bb\x00", false},
+		{"another number for gob's type", gobOf(t, anotherCity{"Faro"}), gobOf(t, city{"Faro"}), true},
+		{"a zero field of gob", gobOf(t, withZip{City: "Faro"}), gobOf(t, city{"Faro"}), true},
+		{"a field of gob", gobOf(t, withZip{"Faro", "8"}), gobOf(t, anotherCity{"Faro"}), false},
+		{"another order", "\x12\x01b\x0a\x01a", "\x0a\x01a\x12\x01b", false},
+		{"an appended field", "Faro", "Faro|", false},
+		{"a longer name in JSON", `["pro"]`, `["provisional"]`, false},
+		{"a later format", "\x01Faro", "\x02Faro|", false},
+		{"a lost field", "Faro|8000", "Faro", false},
 	} {
-		if got := compareBytes([]byte(test.stored), []byte(test.again)); got != test.want {
-			t.Errorf("%s: got %d, want %d", test.name, got, test.want)
+		if got := new(comparer).holdsBytes([]byte(test.stored), []byte(test.again)); got != test.want {
+			t.Errorf("%s: got %v, want %v", test.name, got, test.want)
 		}
 	}
 }
@@ -55,8 +56,8 @@ func TestAnyBytesAreFaithfulToThemselves(t *testing.T) {
 		for i := range data {
 			data[i] = alphabet[r.IntN(len(alphabet))]
 		}
-		compareBytes(data, data[:len(data)/2]) // No parser may panic.
-		if compareBytes(data, data) != faithful {
+		new(comparer).holdsBytes(data, data[:len(data)/2]) // No parser may panic.
+		if !new(comparer).holdsBytes(data, data) {
 			t.Fatalf("%x", data)
 		}
 	}

@@ -16,8 +16,8 @@ import (
 )
 
 // unchecked returns a table that no catalog has compared with the store's records.
-func unchecked[T any](t *testing.T, store kv.Store) (*state.Table[T], context.Context) {
-	declared := statetest.NewTable[T]("t")
+func unchecked[T any](t *testing.T, store kv.Store, options ...state.Option) (*state.Table[T], context.Context) {
+	declared := statetest.NewTable[T]("t", options...)
 	session := table.NewSession(table.Config{Store: store, Tables: []table.Any{declared}})
 	t.Cleanup(session.Close)
 	return declared, context.WithValue(t.Context(), table.SessionKey{}, session)
@@ -63,7 +63,7 @@ func (c *code) UnmarshalBinary(data []byte) error {
 	return nil
 }
 
-func TestPutReplacesAFieldThatCannotBeReadAndKeepsTheUnknownOnes(t *testing.T) {
+func TestOnlyATrustedPutReplacesAFieldThatCannotBeRead(t *testing.T) {
 	t.Parallel()
 	type lax struct {
 		Value []byte
@@ -76,6 +76,10 @@ func TestPutReplacesAFieldThatCannotBeReadAndKeepsTheUnknownOnes(t *testing.T) {
 	if _, _, err := strict.Get(after, "k"); err == nil {
 		t.Error("the record was read")
 	}
+	if strict.Put(after, "k", holding[code]{code{"EUR"}}) == nil {
+		t.Error("bytes that were not understood were replaced")
+	}
+	strict, after = unchecked[holding[code]](t, store, state.TrustMethods[code]())
 	must.Pass(t, strict.Put(after, "k", holding[code]{code{"EUR"}}))
 	if got, _, err := earlier.Get(before, "k"); err != nil || string(got.Value) != "EUR" || got.Zone != 7 {
 		t.Errorf("got %+v, %v", got, err)

@@ -84,7 +84,7 @@ func (p *preserver) readOld() {
 			continue
 		}
 		r := readAgain(n.part, n.data)
-		mayRespell := !p.use.Superseded && (r.fidelity == faithful || r.variesAlike(1))
+		mayRespell := !p.use.Superseded && r.understood
 		if !bytes.Equal(r.again, r.stored) && (!mayRespell || n.isInKey()) {
 			p.readings[n] = r
 		}
@@ -106,14 +106,10 @@ func (p *preserver) hasEveryRest() bool {
 	return true
 }
 
-// mayReplace reports whether a write may change a stored value. The newest build takes bytes
-// that it only alters for an earlier format. Any other may have met a later one.
+// mayReplace reports whether a write may change a stored value.
 func (p *preserver) mayReplace(n *node) bool {
 	r := p.readings[n]
-	if r == nil || r.fidelity == faithful || slices.Contains(p.trusted, n.typ) {
-		return true
-	}
-	return r.fidelity == altered && !p.use.Superseded || r.variesAlike(marshalSamples)
+	return r == nil || r.understood || slices.Contains(p.trusted, n.typ)
 }
 
 // classify gives each holder its class.
@@ -277,8 +273,8 @@ func (p *preserver) keepMarshalled() (map[*node][]byte, error) {
 	}
 	for _, n := range m.old {
 		if isRemoved := n.isRemovable() && !added[n.typ] && !p.converts; !isRemoved && !p.mayReplace(n) {
-			return nil, p.refuse("%s holds bytes that this version's methods of %s do not write back, and the write would drop them; "+
-				"leave that value unchanged, or give the table state.TrustMethods if those bytes are not wanted", n.described(), n.typ)
+			return nil, p.refuse("%s holds bytes that this version's methods of %s do not write back, and the write may drop them; "+
+				"if the methods have read them all, say so by a method Understands, and if those bytes are not wanted, give the table state.TrustMethods", n.described(), n.typ)
 		}
 	}
 	return kept, nil
