@@ -58,6 +58,32 @@ Nothing can tell that a server will never return, so the oldest files that are n
 `replica.Config.KeepMark` is on in the commands, and off for replicas that a test runs in its own process. In the tests on real processes, `Member.Kill` now removes the mark, so
 every test that imitates a power cut or a dead host with it is as strict as before. `Member.Crash` leaves the mark.
 
+## A copy of the file is no mark
+
+A model that tested the change [lost confirmed writes](check-crash-marks.md) by copying a running server's disk and its file in `/dev/shm`, and later starting from both. The witness cannot tell that from a crash, but the host can.
+
+| option | why not |
+| --- | --- |
+| System V memory, which has no file | The host's 4,096 segments are shared with PostgreSQL, and a container needs the host's IPC namespace |
+| The kernel's keyring | Each commit would gain a system call, and containers often forbid it |
+| The mark names its inode | `cp` onto an existing file keeps the inode |
+| **Kept:** it also names the time of the inode's last change | |
+
+No call sets that time, every write by a system call moves it, and a store to a page of tmpfs that is already mapped does not. So the mark names its own file until anything else writes that. The time of last use moved into the page,
+since to set it on the file is a change too. If the kernel ever counts one of the replica's own stores as a change, as it may after the page was swapped out, the next crash is treated as a reboot. That was not tested.
+`TestACopyOfTheFileHasNoValue` puts a copy back in five ways, and all five failed before. A snapshot of a virtual machine's memory brings back the kernel too, and so stays an assumption.
+
+## A reboot beside a death
+
+A stops cleanly while B and C are up. It returns a minute later, and finds only C. If it may count at once, then by symmetry it may when it finds only B. So let B and C be cut off from each other. A returns to B and commits.
+Its disk then goes back to the stop, and it returns to C, which has seen just what it sees if B has died. The two elect a leader that lacks the commit. So no rule serves *at once* in both cases. There are two ways to do better than now:
+
+- The stop names one witness, as in v0.8.0. That serves in half of the cases.
+- The full set lasts as long as a reboot, and the heir waits until it has expired. That always serves, after some minutes.
+
+Neither can be combined with the tokens of 8 s, since one copy could use those and a later copy the others. So either every quick restart beside a zone's loss gets worse, or the stop must be told that the host is going down.
+The second way, chosen by such a word, looks best. It also needs `recover` to wait for those tokens, and the simulation to cover it. It was not built, and `TestARebootDuringWhichAnotherMemberDies` is an expected failure.
+
 ## The simulation
 
 `TestSimulationOfCrashes` halts a replica, lets it count again on its own host or another while a minority is cut off, and commits without that minority. It then puts back the disk, with or without
@@ -85,4 +111,5 @@ Replaced tests:
   If that process is restarted before it acts, it used to be suspect, and its heir may now count by the old mark. A model that tested the change lost confirmed writes so, by copying the disk and the file in `/dev/shm`.
   A renewal now tells the witness which earlier one the mark has, and the witness refuses an older mark. What is left needs the witness to be cut off within a second of the snapshot and until the return, which
   must come before the tokens expire. That witness sees exactly what it sees after a crash, so this is part of the assumption about snapshots of memory.
+  A copy of the file [no longer has that effect](#a-copy-of-the-file-is-no-mark).
 - A witness of v0.8.0 tells no time, so its tokens do not expire, and are never part of a full set.

@@ -2,11 +2,14 @@ package consensus
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 // answerOf delivers an envelope about a token, and returns the answer of the given kind, or nil.
@@ -233,4 +236,19 @@ func TestCleanRestartsWithAMinorityDown(t *testing.T) {
 		}
 		w.commitsAgain(t, "the last clean restart")
 	}
+}
+
+func TestARebootDuringWhichAnotherMemberDies(t *testing.T) {
+	w, _ := settled(1, 3)
+	w.stopCleanly(w.nodes[0])
+	w.run(20 * second)
+	w.nodes[1].crash()
+	w.run(20 * second)
+	w.nodes[0].start()
+	index := w.latest.Index
+	var wrong error
+	if w.run(60 * second); w.latest.Index == index {
+		wrong = errors.New("two members of three run with whole disks, and commit nothing")
+	}
+	knownbug.Expect(t, "reboot-beside-a-death-stops-group", wrong)
 }

@@ -3,10 +3,15 @@
 //
 // Each value is a file in /dev/shm, in a folder that only its user can enter. It may vanish whenever its
 // process is not running, so use it only for what can be done without.
+//
+// A copy of the file has no value, even if it is written over the original. The file holds its own seal, which is its inode
+// and the time of its last change. Only the kernel sets those, and stores to the mapped memory leave them as they are.
 package hostmem
 
 import (
+	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -38,8 +43,22 @@ type Cell[T comparable] struct {
 
 // page has two copies, so that a process which is killed while it stores one leaves the other whole.
 type page[T any] struct {
+	used    atomic.Int64 // in nanoseconds since 1970; it comes first, for lastUse
+	seal    seal
 	current atomic.Uint32
 	copies  [2]T
+}
+
+// A seal differs between any two files, and changes whenever a file is written other than through its mapping.
+type seal struct {
+	device, inode uint64
+	changed       unix.Timespec
+}
+
+func sealOf(file *os.File) (seal, error) {
+	var stat unix.Stat_t
+	err := unix.Fstat(int(file.Fd()), &stat)
+	return seal{uint64(stat.Dev), stat.Ino, stat.Ctim}, err //nolint:unconvert // Its type differs between systems.
 }
 
 // Open returns the cell that belongs to a directory and a name. It holds the zero value at first, and again after a
@@ -63,9 +82,25 @@ func Open[T comparable](dir, name string) (_ *Cell[T], err error) {
 		return nil, errors.Join(fmt.Errorf("mapping %s: %w", file.Name(), err), file.Close())
 	}
 	c.page = (*page[T])(unsafe.Pointer(&c.memory[0]))
-	c.Touch()
+	if err := c.reseal(); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
 	sweep(filepath.Dir(prefix))
 	return c, nil
+}
+
+// reseal empties a page that is not the file's own. The first store to a mapping may count as a change, so it seals any page anew.
+func (c *Cell[T]) reseal() error {
+	found, err := sealOf(c.file)
+	if err != nil {
+		return err
+	}
+	if c.page.seal != found {
+		clear(c.page.copies[:])
+	}
+	c.Touch()
+	c.page.seal, err = sealOf(c.file)
+	return err
 }
 
 // mapFile first writes the missing bytes, since a store to a page that has no room would kill the process.
@@ -98,7 +133,15 @@ func (c *Cell[T]) Store(value *T) {
 }
 
 // Touch notes that the cell is still in use. Those that were used longest ago are the first to be removed.
-func (c *Cell[T]) Touch() { _ = os.Chtimes(c.file.Name(), time.Time{}, time.Now()) }
+func (c *Cell[T]) Touch() { c.page.used.Store(time.Now().UnixNano()) }
+
+// lastUse returns when the cell in a file was last touched, or 0.
+func lastUse(path string) (used int64) {
+	if file, err := os.Open(path); err == nil {
+		_ = errors.Join(binary.Read(file, binary.NativeEndian, &used), file.Close())
+	}
+	return used
+}
 
 // Close leaves the value to the next process.
 func (c *Cell[T]) Close() error {
@@ -162,15 +205,13 @@ func sweep(folder string) {
 	if len(entries) <= maxFiles {
 		return
 	}
-	var files []os.FileInfo
+	used := map[string]int64{}
 	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil {
-			files = append(files, info)
-		}
+		used[entry.Name()] = lastUse(filepath.Join(folder, entry.Name()))
 	}
-	slices.SortFunc(files, func(a, b os.FileInfo) int { return b.ModTime().Compare(a.ModTime()) })
-	for _, info := range files[min(maxFiles, len(files)):] {
-		if file, err := lock(filepath.Join(folder, info.Name()), 0); err == nil {
+	slices.SortFunc(entries, func(a, b os.DirEntry) int { return cmp.Compare(used[b.Name()], used[a.Name()]) })
+	for _, entry := range entries[maxFiles:] {
+		if file, err := lock(filepath.Join(folder, entry.Name()), 0); err == nil {
 			_ = errors.Join(os.Remove(file.Name()), file.Close())
 		}
 	}

@@ -2,6 +2,7 @@ package hostmem
 
 import (
 	"bufio"
+	"encoding/binary"
 	"fmt"
 	"os"
 	"os/exec"
@@ -18,7 +19,12 @@ type value [64]uint64
 func ownHost(t *testing.T) string {
 	formerRoot, formerBoot := root, bootFile
 	t.Cleanup(func() { root, bootFile = formerRoot, formerBoot })
-	root = t.TempDir()
+	dir, err := os.MkdirTemp(root, "hostmem-test-")
+	if err != nil {
+		t.Skip("only Linux has /dev/shm:", err)
+	}
+	t.Cleanup(func() { must.Pass(t, os.RemoveAll(dir)) })
+	root = dir
 	bootFile = filepath.Join(root, "boot")
 	must.Pass(t, os.WriteFile(bootFile, []byte("first"), 0o600))
 	return filepath.Join(root, fmt.Sprint("placewell-", os.Geteuid()))
@@ -58,6 +64,31 @@ func TestAValueBelongsToOneDirectoryNameAndBoot(t *testing.T) {
 	}
 }
 
+func TestACopyOfTheFileHasNoValue(t *testing.T) {
+	for _, putBack := range []string{"cp copy $0", "cp -a copy $0", "dd conv=notrunc if=copy of=$0", "rm $0 && cp -a copy $0", "mv copy $0"} {
+		t.Run(putBack, func(t *testing.T) {
+			ownHost(t)
+			c := must.Have(Open[value]("/a", "x"))(t)
+			shell := func(script string) {
+				cmd := exec.Command("sh", "-c", script, c.file.Name())
+				cmd.Dir = root
+				must.Have(cmd.CombinedOutput())(t)
+			}
+			c.Store(&value{7})
+			shell("cp -a $0 copy && sleep 0.02") // Before Linux 6.13, the times of files advance only with the kernel's tick.
+			c.Store(&value{8})
+			must.Pass(t, c.Close())
+			shell(putBack)
+			if got := swap(t, "/a", "x", 9); got != 0 {
+				t.Errorf("the copy gave the cell %d", got)
+			}
+			if got := swap(t, "/a", "x", 0); got != 9 {
+				t.Errorf("what was stored after that reads as %d", got)
+			}
+		})
+	}
+}
+
 func TestACellIsRefusedIfOthersCouldChangeIt(t *testing.T) {
 	folder := ownHost(t)
 	open := must.Have(Open[value]("/a", "x"))(t)
@@ -82,13 +113,9 @@ func TestTheOldestClosedCellsAreRemoved(t *testing.T) {
 	running := must.Have(Open[value]("/running", "x"))(t)
 	running.Store(&value{7})
 	swap(t, "/old", "x", 7)
-	for _, entry := range must.Have(os.ReadDir(folder))(t) {
-		must.Pass(t, os.Chtimes(filepath.Join(folder, entry.Name()), time.Time{}, time.Unix(1, 0)))
-	}
 	for i := range maxFiles + 10 {
-		path := filepath.Join(folder, fmt.Sprint(i))
-		must.Pass(t, os.WriteFile(path, nil, 0o600))
-		must.Pass(t, os.Chtimes(path, time.Time{}, time.Unix(2, 0)))
+		used := binary.NativeEndian.AppendUint64(nil, uint64(time.Now().UnixNano()))
+		must.Pass(t, os.WriteFile(filepath.Join(folder, fmt.Sprint(i)), used, 0o600))
 	}
 	swap(t, "/new", "x", 7)
 	if left := len(must.Have(os.ReadDir(folder))(t)); left != maxFiles+1 {
