@@ -33,6 +33,25 @@ Requiring `pg_read_all_settings` would not end it for servers with no names, and
 
 **What failed.** The first draft kept no answer of the roll call across the commit of the record. A server that had just started then called the roll and tried the record in turn, for ever.
 
+## A standby that is started under the primary's name
+
+I looked again for a rule that ends that case, and found that there is none. These options were argued, and not built.
+
+| option | why not |
+| --- | --- |
+| Refuse while a standby has the primary's name | The primary sees only the `application_name` of those that are connected to it. It never sees a standby of a standby, or one that reads the archive |
+| Ask each host of the connection string for its name | A pooler or a DNS name hides the standbys, and can be pointed at one later |
+| Record the primary's address | A primary that returns at a new address after a power cut would wait for the operator, and an address can move to the standby |
+| Keep a mark that is not replicated | A crash empties an unlogged table on the primary too. A replication slot lasts, but the role would need `REPLICATION`, and a standby that was made from a snapshot has the slot |
+| After a restart, serve only beside the recorded synchronous standby | A power cut from which that standby does not return would wait for the operator, though a spare is there. And a standby that is built again under that name passes |
+
+The proof is short. Take a snapshot of the primary's disk, and call it a standby that has yet to connect. No server can know of it. Started with no promotion, it is byte for byte the primary after a power cut
+at the time of the snapshot. It serves only with a synchronous standby, and the one that has the write is refused for being ahead. So the operator must also replace that by one with the old rows.
+Every disk of the group has then gone back, and whatever refuses that also refuses a power cut.
+
+So this is the assumption that most of a group's disks keep what they have synced, and no further one. The managers' marks and the living witnesses bound the loss as they do there.
+`TestAStandbyThatIsStartedAsThePrimaryUnderItsName` shows it, with all of those silent, as an expected failure.
+
 ## Older files go on only in a new cluster
 
 **Problem.** A standby that was away while its primary went back [can follow it with the wrong rows](bugs/diverged-standby-confirms-writes.md), and reports the same positions as one that was built again.

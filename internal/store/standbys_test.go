@@ -8,6 +8,7 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/localpg"
+	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 // follower starts a standby with a name, and returns once it streams.
@@ -106,6 +107,27 @@ func TestAStandbyThatWasNotRecordedDoesNotTakeOver(t *testing.T) {
 			wantNoService(t, c.store())
 		})
 	}
+}
+
+// It shows just what the primary shows after a power cut. With a standby that is built from it, the whole group has gone back.
+func TestAStandbyThatIsStartedAsThePrimaryUnderItsName(t *testing.T) {
+	t.Parallel()
+	primary, c := startPostgres(t), newCluster(t)
+	near := follower(t, primary, "near")
+	servers := c.addFailingOverShard(primary, "near")
+	servers[1].stop()
+	namesake, seen := follower(t, primary, primary.Name), c.shownMark()
+	catchUp(t, namesake, primary)
+	namesake.Crash()
+	c.loseZone(servers, primary, func() *localpg.Server {
+		near.Crash()
+		must.Pass(t, namesake.StartAsPrimary())
+		follower(t, namesake, "near")
+		return namesake
+	})
+	c.machinesSilent.Store(false) // Their leases have ended.
+	c.remind(seen, servers[1])
+	knownbug.Expect(t, "namesake-standby-passes-for-primary", c.readConfirmed())
 }
 
 func TestAStandbyThatWasDroppedLacksACommitThatTheManagersHaveLogged(t *testing.T) {
