@@ -60,10 +60,11 @@ func Resumable() Option {
 }
 
 // Contained declares two things of the module's methods and routes. They have no effect outside its
-// tables, calls and tasks, so they send no mail and charge no card. And work that was not committed
-// leaves nothing in the module's memory that changes a later answer, though it may cache what it has read.
+// tables, calls and tasks, which they use with the context that they are given. So they send no mail, charge no
+// card and hand no work to another request. And they leave nothing in the module's memory that changes a later
+// answer, not even after a write has returned, though they may cache what they have read.
 //
-// The runtime may then run them for work that never takes effect (journal/contained-modules.md).
+// The runtime may then run them for work that never takes effect, such as a copy of a request (docs/trying-releases.md).
 // The module's tasks, Background and Job are not covered, and may have any effect.
 func Contained() Option {
 	return Option{func(m *decl.Module) { m.Contained = true }}

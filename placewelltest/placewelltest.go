@@ -43,6 +43,10 @@ type Config struct {
 	// Seed fixes the sequence of placements and faults, though not how it falls
 	// among concurrent calls. With 0, one is drawn, and logged if the test fails.
 	Seed uint64
+	// CheckContained runs copies of each request that is sent to the program's URL, as a deploy would, in modules that it opens
+	// for that. It fails the test if a copy leaves something in a Contained module's value that changes the next, or uses a
+	// context that a module has kept. Any other effect of theirs is repeated, for the test's own assertions to find.
+	CheckContained bool
 }
 
 // FakeMethod is a stand-in for one method.
@@ -110,11 +114,13 @@ func Start(t testing.TB, layout Layout, config Config) *Program {
 	for _, m := range program.Modules {
 		p.tasks = append(p.tasks, m.Tasks...)
 	}
-	box, err := onebox.Start(t.Context(), onebox.Config{
+	fail := failer(t)
+	boxed := onebox.Config{
 		Program: program, Settings: values, Intercept: p.faults.intercept, Store: p.store, TaskDriver: &p.driver,
 		Divert:     &agent.Diversion{Armed: &p.faults.armed, Wants: p.faults.divert},
-		Undeclared: failer(t),
-	}, first)
+		Undeclared: fail,
+	}
+	box, err := onebox.Start(t.Context(), boxed, first)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -127,6 +133,9 @@ func Start(t testing.TB, layout Layout, config Config) *Program {
 		t.Fatal(err)
 	}
 	server := box.Gateway.Server()
+	if config.CheckContained {
+		checkContained(t.Context(), boxed, box, server, fail)
+	}
 	awaitServer := serve(server, listener)
 	p.URL = "http://" + listener.Addr().String()
 

@@ -68,6 +68,11 @@ func (p *progress) update(r admin.Rollout) {
 	if p.latest.Version == 0 {
 		printWarnings(p.out, r)
 	}
+	if p.latest.Tried == "" {
+		for line := range strings.Lines(r.Tried) {
+			fmt.Fprintln(p.out, printable(strings.TrimSuffix(line, "\n")))
+		}
+	}
 	p.latest = r
 	p.mu.Unlock()
 	if !p.print() {

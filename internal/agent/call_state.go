@@ -102,7 +102,7 @@ func (c *callState) begin(ctx context.Context, m *decl.Method) (err error) {
 	if site == nil {
 		to := a.bound(m)
 		if to == nil {
-			return decl.NotBound(m)
+			return a.notBound(ctx, m)
 		}
 		site = from.at.AddSite(to.binding, to.index, a.host.Replica(to.module) != nil)
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/spans"
 	"github.com/placewell/placewell/internal/agent/txn"
 	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/store/scratch"
 	"github.com/placewell/placewell/internal/transport/relay"
 )
 
@@ -28,7 +29,7 @@ var errCutShort = errors.New("the stream was ended because its replica was stopp
 // errOwnStatus has admit count a handler's own 5xx answer as a failure. The answer stands.
 var errOwnStatus = errors.New("the handler answered with a server error")
 
-func (a *Agent) serveHTTP(ctx context.Context, x *relay.Exchange) (result relay.Result, err error) {
+func (a *Agent) serveHTTP(ctx context.Context, x *relay.Exchange, undo *scratch.Undo) (result relay.Result, err error) {
 	routes := a.config.Program.Routes
 	if x.Route < 0 || x.Route >= len(routes) {
 		return relay.Result{}, outcome.Refused("the program has no route %d", x.Route)
@@ -47,7 +48,7 @@ func (a *Agent) serveHTTP(ctx context.Context, x *relay.Exchange) (result relay.
 		f.scope.request.handler, f.scope.request.exchange, x.Waits = f, x, &f.at.Node.Waits
 		setID(&f.scope.request.failures, x.RequestID())
 		w.startTiming()
-		w.keyParam, f.scope.txn = route.KeyParam, transaction
+		w.keyParam, f.scope.txn, f.scope.request.undo = route.KeyParam, transaction, undo
 		if transaction != nil {
 			defer transaction.Occupy(f).Restore()
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/txn"
 	"github.com/placewell/placewell/internal/base/lifetime"
 	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/store/scratch"
 	"github.com/placewell/placewell/internal/transport/relay"
 )
 
@@ -62,6 +63,8 @@ type request struct {
 	handler  *frame
 	exchange *relay.Exchange
 	failures failureLog
+	// undo is nil unless it is to be copied.
+	undo *scratch.Undo
 }
 
 // SawUnknown implements outcome.Witness.
@@ -238,6 +241,8 @@ func (f *frame) Value(key any) any {
 		return f.scope.agent.session
 	case table.TallyKey:
 		return f.scope.metadata.taskTally()
+	case table.UndoKey:
+		return f.scope.request.undo
 	case txn.Key:
 		return f.scope.txn
 	case outcome.WitnessKey:

@@ -14,7 +14,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/travel"
 	"github.com/placewell/placewell/internal/agent/txn"
 	"github.com/placewell/placewell/internal/base/outcome"
-	"github.com/placewell/placewell/internal/gateway/ledger"
+	"github.com/placewell/placewell/internal/store/scratch"
 	"github.com/placewell/placewell/internal/transport/relay"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -24,15 +24,18 @@ import (
 func (a *Agent) Serve(ctx context.Context, op uint16, request, reply []byte) ([]byte, error) {
 	switch op {
 	case opCall:
-		return a.serveCall(ctx, request, reply)
+		return a.serveCall(ctx, request, reply, nil)
 	case relay.Op:
-		rpc.KeepDeadline(ctx, 0)
-		return ledger.Serve(ctx, a.config.Store, request, reply, a.serveHTTP)
+		return a.serveRequest(ctx, request, reply, nil)
+	case opSampledCall, relay.SampledOp:
+		return a.serveSampled(ctx, op, request, reply)
+	case opCopyCall, relay.CopyOp:
+		return a.serveCopy(ctx, op, request, reply)
 	}
 	return nil, outcome.Refused("a process has no operation %d", op)
 }
 
-func (a *Agent) serveCall(ctx context.Context, request, reply []byte) ([]byte, error) {
+func (a *Agent) serveCall(ctx context.Context, request, reply []byte, undo *scratch.Undo) ([]byte, error) {
 	program := a.config.Program
 	h, arg, err := parseHeader(request, &program.Description)
 	if err != nil {
@@ -50,7 +53,7 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte) ([]byte, e
 			return nil, err
 		}
 	}
-	if stream := rpc.StreamOf(ctx); stream != nil && h.metadata != nil { // Only the calls of a task have one.
+	if stream := rpc.StreamOf(ctx); stream != nil && h.metadata != nil && a.scratch() == nil { // Only the calls of a task or a copy have one.
 		h.metadata.tally = &callersTally{stream: stream}
 	}
 	m := &a.methods[h.method]
@@ -66,7 +69,7 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte) ([]byte, e
 	a.noteDeadline(ctx, edge.To)
 	end, err := a.admit(ctx, e, edge, h.depth, m.name, func(f *frame, replica *host.Replica) (err error) {
 		r := f.scope.request
-		served, f.scope.metadata, f.scope.txn = f, h.metadata, joined
+		served, f.scope.metadata, f.scope.txn, r.undo = f, h.metadata, joined, undo
 		setID(&r.failures, h.requestID)
 		if joined != nil {
 			defer joined.Occupy(f).Restore()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/store/scratch"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -71,7 +72,12 @@ func endsWithItsRequest(ctx context.Context) bool {
 // callOn makes a call of s on a connection.
 func (s *scope) callOn(ctx context.Context, conn rpc.Coalescing, request, reply []byte) ([]byte, error) {
 	tally := s.metadata.taskTally()
-	if tally == nil {
+	switch {
+	case s.agent.scratch() != nil:
+		return scratch.Call(ctx, conn, opCopyCall, request, reply, s.agent.scratch())
+	case s.request.undo != nil:
+		return callSampled(ctx, conn, request, reply, s.request.undo)
+	case tally == nil:
 		return conn.Call(ctx, opCall, request, reply)
 	}
 	var stream rpc.Stream

@@ -113,6 +113,7 @@ func (n *node) session(ctx context.Context, link finder.Link, accepted func()) e
 		group.Go(func() error { return n.lease.Renew(ctx, conn, link.Followers, group) })
 		group.Go(func() error { return n.watchOrders(ctx, conn, memory) })
 		group.Go(func() error { return n.report(ctx, conn) })
+		go n.tellMirrored(ctx, conn)
 		go testimony.Give(ctx, conn, n.testify)
 		group.Go(func() error {
 			n.reach.Run(ctx, func(ctx context.Context) ([]control.Contact, error) {

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/placewell/placewell/internal/agent/mirror"
 	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/base/metrics"
 	"github.com/placewell/placewell/internal/base/release"
@@ -42,6 +43,7 @@ import (
 	"github.com/placewell/placewell/internal/node/supervisor"
 	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/scratch"
 	"github.com/placewell/placewell/internal/transport/datagram"
 	"github.com/placewell/placewell/internal/transport/profiling"
 	"github.com/placewell/placewell/internal/transport/rawsock"
@@ -81,6 +83,9 @@ type node struct {
 	standing   standing
 	reach      reach.Checker
 	notices    notice.Board
+	mirror     mirror.Mirror
+	// mirrorOrdered rings when orders ask for copies of requests.
+	mirrorOrdered sleep.Bell
 	// changed holds a token while the status may differ from the last one sent.
 	changed            chan struct{}
 	leaving, connected atomic.Bool
@@ -151,6 +156,8 @@ func Run(ctx context.Context, config Config) error {
 		Throttle: config.Clients.throttle, Proxies: config.Proxies, SpoolDir: config.Member.Dir,
 	})
 	defer n.gateway.Close()
+	n.mirror.Gateway, n.mirror.Source = n.gateway, scratch.ReadOnly(n.store)
+	defer n.mirror.Follow(0, nil)
 	n.supervisor = supervisor.New(supervisor.Config{
 		Machine: config.Machine, Listen: config.Members.Addr().String(), Dialer: n.dialer, Queueing: n.gateway.TakeQueueing,
 		Blobs: blobs, Locks: locks, Logs: config.Logs, Credential: forProcesses, NoReserve: config.NoReserve, Notices: &n.notices, Changed: n.notify,

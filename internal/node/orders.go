@@ -60,6 +60,7 @@ func (n *node) apply(orders control.Orders) {
 		}
 		router.Steer(v.Steering)
 	}
+	n.followMirror(orders)
 	n.supervisor.Apply(orders)
 	managers := slices.Concat(orders.Managers, orders.SpareManagers)
 	if len(managers) > 0 && !slices.Equal(managers, slices.Concat(previous.Managers, previous.SpareManagers)) {

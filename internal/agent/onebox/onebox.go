@@ -29,10 +29,10 @@ import (
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
-const (
-	version = 1
-	forever = math.MaxInt64
-)
+// Version is that of every box.
+const Version = 1
+
+const forever = math.MaxInt64
 
 // Layout lists the modules of each of a box's processes, which are agents.
 type Layout [][]int
@@ -60,6 +60,8 @@ type Config struct {
 	Store kv.Store
 	// TaskDriver is as in agent.Config.
 	TaskDriver *task.Driver
+	// Uncut leaves the box as a version is before its cut, with its modules open. It is only for copies of requests.
+	Uncut bool
 }
 
 // Box is a running program.
@@ -92,22 +94,22 @@ func Start(ctx context.Context, config Config, layout Layout) (*Box, error) {
 		err = errors.Join(err, b.addProcess(ctx, i, store))
 	}
 	if err == nil {
-		err = b.Gateway.AddVersion(&control.Release{Version: version, Program: config.Program.Description}, router{b, -1})
+		err = b.Gateway.AddVersion(&control.Release{Version: Version, Program: config.Program.Description}, router{b, -1})
 	}
 	if err == nil {
 		err = b.settle(ctx, control.VersionOrders{Stage: control.Starting}, layout)
 	}
-	if err == nil {
+	if err == nil && !config.Uncut {
 		err = b.settle(ctx, control.VersionOrders{Stage: control.Starting, Check: true}, layout)
 	}
-	if err == nil {
+	if err == nil && !config.Uncut {
 		err = b.settle(ctx, control.VersionOrders{Stage: control.Alone}, layout)
 	}
 	if err != nil {
 		b.Close()
 		return nil, err
 	}
-	b.Gateway.SetRights(lease.Rights{Until: forever, Newer: lease.Window{Version: version, Until: forever}})
+	b.Gateway.SetRights(lease.Rights{Until: forever, Newer: lease.Window{Version: Version, Until: forever}})
 	return b, nil
 }
 
@@ -123,7 +125,7 @@ func expiriesOf(program *control.Program) map[string]time.Duration {
 
 func (b *Box) addProcess(ctx context.Context, index int, store kv.Store) error {
 	a := agent.New(agent.Config{
-		Program: b.config.Program, Settings: b.config.Settings, Version: version, Store: store,
+		Program: b.config.Program, Settings: b.config.Settings, Version: Version, Store: store,
 		Router: router{b, index}, Divert: b.config.Divert, Undeclared: b.config.Undeclared, TaskDriver: b.config.TaskDriver,
 		Changed: func() {
 			sleep.Wake(b.changed)

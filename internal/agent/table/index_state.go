@@ -83,6 +83,7 @@ func (s *Session) checkState(ctx context.Context, x *Index, epoch schema.Epoch) 
 	case string(record.Value) == epochEnded:
 		return outcome.Refused("%w, since a version that does not keep it has begun to write", ErrIndexIncomplete)
 	case record.Revision == 0 && !epoch.Empty:
+		s.stopCopy(ctx, "it reads an index that is not complete yet")
 		return outcome.Refused("%w; it is filled once the last version has exited, as `placewell status` shows", ErrIndexIncomplete)
 	}
 	return nil

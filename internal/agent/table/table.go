@@ -50,6 +50,9 @@ func read[T any](ctx context.Context, d *Declaration, key string, peek bool) (va
 		record, err = s.get(ctx, d.key(key))
 	}
 	noteSlowStore(s.Origin, time.Since(began), err)
+	if err == nil {
+		undoOf(ctx).Read(d.key(key), valueOf(record))
+	}
 	if err != nil || record.Revision == 0 {
 		return value, false, d.fail(ctx, key, err)
 	}
@@ -107,6 +110,7 @@ func Insert[T any](ctx context.Context, d *Declaration, key string, value T) err
 func Delete(ctx context.Context, d *Declaration, key string) error {
 	s, err := enter(ctx, d, key, true)
 	defer s.end()
+	undoOf(ctx).Write(d.key(key))
 	switch {
 	case err != nil:
 	case s.txn != nil:
@@ -143,8 +147,9 @@ func modify[T any](ctx context.Context, s operation, d *Declaration, key string,
 		value *T
 		err   error
 	}
-	session := s.Session
+	session, former := s.Session, undoOf(ctx).Write(d.key(key))
 	apply := func(old []byte) ([]byte, error) {
+		former.Was(old)
 		last.err = nil
 		next, err := d.edit(old, session.use(d), how.whole, func(value any) error {
 			last.value = value.(*T)

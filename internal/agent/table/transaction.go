@@ -132,8 +132,9 @@ func putInTxn[T any](ctx context.Context, o *operation, d *Declaration, key stri
 	}
 	session := o.Session
 	fresh, freshErr := guard(func([]byte) ([]byte, error) { return d.write(data, 0, stored{}, session.use(d), true) }, nil)
+	former := undoOf(ctx).Write(d.key(key))
 	replace := func(old []byte) ([]byte, error) {
-		if old == nil {
+		if former.Was(old); old == nil {
 			return fresh, freshErr
 		}
 		return d.edit(old, session.use(d), true, func(stored any) error {

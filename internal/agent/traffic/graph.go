@@ -24,6 +24,18 @@ type Graph struct {
 	// routes is indexed by route + 1, so that NoRoute comes first.
 	routes []Route
 	mu     sync.Mutex // held to add to any list, and to take a profile
+	// copies is nil until Copies is called.
+	copies atomic.Pointer[Graph]
+}
+
+// Copies returns the graph for the copies of requests. It is in no profile and meters nothing, but Running covers it.
+func (g *Graph) Copies() *Graph {
+	if g.copies.Load() == nil {
+		copies := New(g.program)
+		copies.FirstWithin = math.MaxInt64
+		g.copies.CompareAndSwap(nil, copies)
+	}
+	return g.copies.Load()
 }
 
 // Route holds the nodes of one route.

@@ -99,5 +99,6 @@ func (g *Graph) Running(module int) bool {
 			return true
 		}
 	}
-	return false
+	copies := g.copies.Load()
+	return copies != nil && copies.Running(module)
 }

@@ -1,6 +1,8 @@
 package control
 
 import (
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/placewell/placewell/internal/transport/rpc"
@@ -16,6 +18,9 @@ type Mirror struct {
 	// Expected lists, for each route, the fields that are meant to change.
 	Expected [][]string `cbor:",omitempty"`
 }
+
+// Running reports whether copies are to run. It is false if m is nil.
+func (m *Mirror) Running() bool { return m != nil && m.Gap > 0 }
 
 // TellMirrored is a node's call to a manager that has ordered a Mirror. It is made whenever the tally has changed.
 var TellMirrored = rpc.Op[MirrorTally, None](52)
@@ -65,4 +70,27 @@ type FieldTally struct {
 // Add adds another tally of the same field.
 func (f FieldTally) Add(other FieldTally) FieldTally {
 	return FieldTally{f.Differed + other.Differed, f.Samples + other.Samples, f.Noise + other.Noise, f.Added || other.Added, max(f.Example, other.Example)}
+}
+
+// The names of the fields that are no part of an answer or a write.
+const (
+	StatusField  = "status"
+	LatencyField = "latency"
+	// AnyField is tallied for a round in which any other is. A JSON object's names may come from the data, and then none repeats.
+	AnyField = "*"
+)
+
+// IsField reports whether a name may be that of a field, or of the parent of some.
+func IsField(name string) bool {
+	kind, rest, hasRest := strings.Cut(name, ":")
+	if !hasRest {
+		return name == StatusField || name == LatencyField || name == "answer"
+	}
+	return rest != "" && slices.Contains([]string{"answer", "header", "write", "counter", "send", "delay"}, kind)
+}
+
+// CoversField reports whether a field is the expected one, or lies within it.
+func CoversField(expected, field string) bool {
+	rest, ok := strings.CutPrefix(field, expected)
+	return ok && (rest == "" || rest[0] == '.' || rest[0] == ':')
 }

@@ -79,6 +79,8 @@ type VersionOrders struct {
 	// OpenWithin is set until the cut of a rollback or a restart, which goes on without a module that
 	// fails to open or takes longer than this.
 	OpenWithin time.Duration `cbor:",omitempty"`
+	// Mirror is set while the version is to be tried on copies of requests.
+	Mirror *Mirror `cbor:",omitempty"`
 
 	Release  *Release
 	Routes   *Routes

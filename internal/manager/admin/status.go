@@ -205,6 +205,8 @@ type Rollout struct {
 	SettingsPending bool `json:"settings_pending,omitempty"`
 	// Warning has a line for each change of a table for which writes may be refused. Only the answer to a deploy has it.
 	Warning string `json:"warning,omitempty"`
+	// Tried says on which routes it was tried on copies of requests, and why not on the others. It has several lines.
+	Tried string `json:"tried,omitempty"`
 	// Verdict and Evidence say how it did against the version before, if it has been judged.
 	Verdict  string `json:"verdict,omitempty"`
 	Evidence string `json:"evidence,omitempty"`

@@ -2,6 +2,7 @@ package dashboard
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/placewell/placewell/internal/manager/admin"
@@ -46,6 +47,11 @@ type rolloutEntry struct {
 	// the progress bar, and are 0 for a rollout that has ended.
 	Processes       Readiness
 	Filled, CutMark int
+}
+
+// TriedLines returns those of the report on the copies of requests.
+func (e rolloutEntry) TriedLines() []string {
+	return strings.FieldsFunc(e.Tried, func(r rune) bool { return r == '\n' })
 }
 
 type phase struct {

@@ -75,7 +75,7 @@ func (l *Link) sendDue(now time.Time) {
 }
 
 func sameStage(a, b control.VersionOrders) bool {
-	return a.Version == b.Version && a.Stage == b.Stage && a.Settle == b.Settle && a.Round == b.Round
+	return a.Version == b.Version && a.Stage == b.Stage && a.Settle == b.Settle && a.Round == b.Round && a.Mirror.Running() == b.Mirror.Running()
 }
 
 // sameButForAdvice ignores how calls are shared among the same peers, and where those
@@ -95,7 +95,7 @@ func same(a, b control.Orders, versions func(a, b control.VersionOrders) bool) b
 }
 
 func sameVersion(a, b control.VersionOrders) bool {
-	return sameStage(a, b) && a.Check == b.Check && a.Wake == b.Wake && a.OpenWithin == b.OpenWithin &&
+	return sameStage(a, b) && a.Check == b.Check && a.Wake == b.Wake && a.OpenWithin == b.OpenWithin && a.Mirror == b.Mirror &&
 		a.Release == b.Release && a.Routes == b.Routes && a.Peers == b.Peers && a.Steering == b.Steering && a.Data == b.Data &&
 		slices.Equal(a.Sources, b.Sources) && slices.Equal(a.Sweep, b.Sweep) && slices.Equal(a.Replace, b.Replace) &&
 		slices.EqualFunc(a.Slots, b.Slots, func(a, b control.Slot) bool {

@@ -28,6 +28,8 @@ type Facts struct {
 	MaxHold                  time.Duration
 	// Slowed and Overloaded say that requests leave little CPU for its start, or none.
 	Slowed, Overloaded bool
+	// Trying says that it waits only for copies of requests, which have their own time limit.
+	Trying bool
 	// Swept names the tables whose sweep it has finished.
 	Swept []string
 	// Judging, if set, says why the version that serves may yet be rolled back without
@@ -246,7 +248,7 @@ func (d *Driver) excuse(now clock.Time, facts Facts) {
 	elapsed := now.Sub(max(d.excusedUntil, d.waitBegan, d.since))
 	d.excusedUntil = now
 	switch {
-	case facts.Overloaded:
+	case facts.Overloaded, facts.Trying:
 		d.waitBegan = d.waitBegan.Add(elapsed)
 	case facts.Slowed:
 		d.waitBegan = d.waitBegan.Add(elapsed * 9 / 10)

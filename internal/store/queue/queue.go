@@ -47,7 +47,7 @@ func read(ctx context.Context, store kv.Store, space string, slot int, r kv.Queu
 	found, err := kv.ReadQueue(ctx, store, space, slot, r)
 	page := Page{make([]Task, len(found.Entries)), found.Instant, found.Generation, found.Began}
 	for i := 0; i < len(found.Entries) && err == nil; i++ {
-		page.Tasks[i], err = parse(found.Key(found.Entries[i]), found.Entries[i].Record)
+		page.Tasks[i], err = Parse(found.Key(found.Entries[i]), found.Entries[i].Record)
 	}
 	if err != nil {
 		return Page{}, err

@@ -91,7 +91,8 @@ func (t *Task) Key() kv.Key {
 	return kv.Pin(t.Space, t.Slot, string(name)+strings.ToValidUTF8(t.Cause[:min(len(t.Cause), maxCause)], ""))
 }
 
-func parse(key kv.Key, record kv.Record) (Task, error) {
+// Parse returns the task that a record is.
+func Parse(key kv.Key, record kv.Record) (Task, error) {
 	name := []byte(key.Name)
 	in := field.Read(name[min(len(name), prefixSize):])
 	t := Task{ID: string(in.Bytes()), Version: in.Uint(), Sent: kv.Instant(in.Uint()), Attempts: int(in.Uint()), Cause: string(in.Rest())}
