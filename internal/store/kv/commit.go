@@ -24,6 +24,9 @@ type Decision struct {
 	// If one would lose, or meets an intent, that is a conflict. They are not locked while the Reads are
 	// checked, so if there are Reads, they may only be to keys that no other transaction reads.
 	Writes []Write
+	// Deferred are writes that have not been made, for Finish. They are at most MaxRiders, Deferrable,
+	// and to different keys, for none of which the transaction has asked for a lock.
+	Deferred []Rider
 	// Discard drops the intents and holds instead of applying them. The Reads are still checked,
 	// and the Writes applied. It is for a transaction that ends in an error.
 	Discard bool

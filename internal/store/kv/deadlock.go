@@ -15,7 +15,7 @@ import (
 // waits, so each is noted in its transaction's row. A suspect is aborted only if those notes lead from its key into a cycle.
 // It need not lie on the cycle itself: the transactions behind a deadlock hold locks too, and sparing them feeds the next one.
 
-// CommittedStage marks the row of a transaction that has committed. Its keys are then its locks, and until then the one that it waits for.
+// CommittedStage marks the row of a transaction that has committed, and the next number one that is staged. Its keys are then its locks, and until then the one that it waits for.
 const CommittedStage = 3
 
 // maxChain is how many keys a search for a cycle follows, before it takes their waits for one.
@@ -85,7 +85,7 @@ func locksOn(ctx context.Context, s Store, key Key) ([]Lock, error) {
 func awaitedBy(ctx context.Context, s Store, t Txn) []Key {
 	row, err := Peek(ctx, s, t.Key())
 	in := field.Read(row.Value)
-	if ReadTxn(&in); err != nil || !in.More() || in.Int(CommittedStage) == CommittedStage {
+	if ReadTxn(&in); err != nil || !in.More() || in.Uint() >= CommittedStage {
 		return nil
 	}
 	return ReadKeys(&in)

@@ -33,13 +33,18 @@ const (
 	Apply               // it has committed
 	Drop                // it has aborted, or the lock has been resolved since it was seen
 	Suspect             // it is pending, wounded and waiting; only an answer has this
+	Staged              // it may have committed, and the deciding shard is finding out; only an answer has this
 )
 
 func (l Lock) hasEnded() bool { return l.Fate == Apply || l.Fate == Drop }
 
+// These return the key whose owner has the lock, and that whose owner decides it.
+func (l Lock) place() Key { return l.Key }
+func (l Lock) home() Key  { return l.Txn.Key() }
+
 // Ask sets the Fate of each lock whose deciding shard answers. That aborts a transaction that is overdue or deadlocked.
 func Ask(ctx context.Context, s Store, locks []Lock) error {
-	fates, err := scatter(ctx, s, StepAsk, locks, func(l Lock) Key { return l.Txn.Key() })
+	fates, err := scatter(ctx, s, StepAsk, locks, Lock.home)
 	for i, fate := range fates {
 		locks[i].Fate = fate
 	}
@@ -48,12 +53,28 @@ func Ask(ctx context.Context, s Store, locks []Lock) error {
 
 // Resolve applies or drops locks, as their fates say, and is harmless to repeat. It returns Unheard for each that may remain.
 func Resolve(ctx context.Context, s Store, locks []Lock) ([]Fate, error) {
-	return scatter(ctx, s, StepResolve, locks, func(l Lock) Key { return l.Key })
+	return scatter(ctx, s, StepResolve, locks, Lock.place)
 }
 
 // Conclude resolves locks of transactions that have ended, and then deletes the decisions whose locks are all
-// gone. The locks of one decision must all be given.
+// gone. It also has those that are Staged decided. The locks of one decision must all be given, one after another.
 func Conclude(ctx context.Context, s Store, locks []Lock) error {
+	var ended, staged []Lock
+	for _, l := range locks {
+		if l.Fate == Staged {
+			staged = append(staged, Lock{Txn: l.Txn, Key: l.Key})
+		} else {
+			ended = append(ended, l)
+		}
+	}
+	var both errgroup.Group
+	if len(staged) > 0 {
+		both.Go(func() error { return decideStaged(ctx, s, staged) })
+	}
+	return cmp.Or(concludeEnded(ctx, s, ended), both.Wait())
+}
+
+func concludeEnded(ctx context.Context, s Store, locks []Lock) error {
 	fates, err := Resolve(ctx, s, locks)
 	keep := map[Txn]bool{}
 	for i, l := range locks {
@@ -92,7 +113,7 @@ func scatter(ctx context.Context, s Store, kind StepKind, locks []Lock, place fu
 	for _, left := range groups {
 		all.Go(func() error {
 			for len(left) > 0 {
-				step := Step{Kind: kind, Locks: make([]Lock, min(len(left), MaxLocks))}
+				step := Step{Kind: kind, Locks: make([]Lock, min(len(left), MaxLocks)), Number: field.Flags(kind == StepAsk)}
 				for i := range step.Locks {
 					step.Locks[i] = locks[left[i]]
 				}
@@ -124,7 +145,7 @@ func readLocks(in *field.Reader) (locks []Lock) {
 	count := in.Int(MaxLocks)
 	locks = slices.Grow(locks, count)
 	for range count {
-		l := Lock{Txn: ReadTxn(in), Key: ReadKey(in), Fate: Fate(in.Int(int(Drop)))}
+		l := Lock{Txn: ReadTxn(in), Key: ReadKey(in), Fate: Fate(in.Int(int(Staged)))}
 		in.Flags(&l.Wounded, &l.Waiting)
 		locks = append(locks, l)
 	}

@@ -66,6 +66,8 @@ type Description struct {
 	Instant Instant `cbor:",omitempty"`
 	// Descends, in the reply to OpTestify, means that the rows have every commit in the Testimony.
 	Descends bool `cbor:",omitempty"`
+	// Format, in the reply to OpAwait, is that of the rows. A server of release.Previous gives none.
+	Format uint64 `cbor:",omitempty"`
 }
 
 // Founding lists the servers that a new shard is meant to have. Empty ones that were started with others refuse it.

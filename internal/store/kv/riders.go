@@ -72,10 +72,13 @@ func (s *Step) validateRiders() error {
 	var step Step
 	for i := range s.Riders {
 		r := &s.Riders[i]
-		if !s.Kind.Rides() || !r.Kind.Rides() || i == MaxRiders || len(r.Value) > MaxRiderBytes {
+		if !s.Kind.Rides() && !s.Defers() || !r.Kind.Rides() || i == MaxRiders || len(r.Value) > MaxRiderBytes {
 			return fmt.Errorf("%w: only a write can have riders, which are at most %d small writes", ErrInvalid, MaxRiders)
 		}
 		step = r.Step(s.Txn)
+		if s.Kind == StepApply {
+			step.Txn.ID |= 1 // It may have no transaction.
+		}
 		if err := step.validate(&r.Write); err != nil {
 			return err
 		}
@@ -83,7 +86,8 @@ func (s *Step) validateRiders() error {
 	return nil
 }
 
-func appendRiders(buf []byte, riders []Rider) []byte {
+// AppendRiders appends the encoding of at most MaxRiders riders.
+func AppendRiders(buf []byte, riders []Rider) []byte {
 	buf = field.AppendUints(buf, uint64(len(riders)))
 	for i := range riders {
 		r := &riders[i]
@@ -93,7 +97,8 @@ func appendRiders(buf []byte, riders []Rider) []byte {
 	return buf
 }
 
-func readRiders(in *field.Reader) (riders []Rider) {
+// ReadRiders reverses AppendRiders. The values refer to the input.
+func ReadRiders(in *field.Reader) (riders []Rider) {
 	if count := in.Int(MaxRiders); count > 0 {
 		riders = make([]Rider, count)
 	}

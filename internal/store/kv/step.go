@@ -11,14 +11,15 @@ import (
 type Step struct {
 	Kind StepKind
 	Txn  Txn
-	// Number is the amount to take or give, or the Mark to check.
+	// Number is the amount to take or give, the Mark to check, or how many Keys are Beside a commit.
+	// In a StepAsk it is 1 if the asker knows of the Fate Staged, and otherwise that is given as Open.
 	Number uint64
 	// Keys and Writes are those of a Decision.
 	Keys   []Key
 	Writes []Write
 	// Locks are those to ask about or to resolve. The answer has a Fate for each.
 	Locks []Lock
-	// Riders are further steps, for Carry.
+	// Riders are further steps, for Carry, or else the deferred writes of a Leg.
 	Riders []Rider
 	// Watcher may be nil, and stays in the caller's process.
 	Watcher LockWatcher
@@ -61,6 +62,10 @@ const (
 	StepAbort
 	StepAsk
 	StepResolve
+	StepVerify // looks for deferred writes, and bars those that are missing
+	StepDecide // commits or withdraws staged commits
+	StepApply  // makes deferred writes
+	StepFinish // does so too, and commits or stages the commit
 )
 
 // Reads reports whether s changes nothing.
@@ -68,8 +73,11 @@ func (s *Step) Reads() bool { return s.Kind < StepBegin }
 
 // NeedsTicket reports whether a second copy of s would do harm.
 func (s *Step) NeedsTicket() bool {
-	return StepBegin <= s.Kind && s.Kind <= StepDiscard && s.Kind != StepLock
+	return StepBegin <= s.Kind && s.Kind <= StepDiscard && s.Kind != StepLock || s.Defers()
 }
+
+// Defers reports whether s is a Leg.
+func (s *Step) Defers() bool { return s.Kind == StepApply || s.Kind == StepFinish }
 
 // Txn returns the transaction to which r belongs, or the zero Txn.
 func (r *Request) Txn() Txn {
@@ -92,7 +100,9 @@ func (s *Step) validate(w *Write) error {
 		return s.validateOnQueue(w)
 	}
 	counts := s.Kind == StepCount || s.Kind == StepTake || s.Kind == StepGive
-	onLocks, ends := s.Kind == StepLocks || s.Kind >= StepAsk, StepCommit <= s.Kind && s.Kind <= StepAbort
+	// The key of these only chooses the shard.
+	onLocks := s.Kind == StepLocks || StepAsk <= s.Kind && s.Kind <= StepApply
+	ends := StepCommit <= s.Kind && s.Kind <= StepAbort || s.Kind == StepFinish
 	switch {
 	case s.Txn.Slot < 0 || s.Txn.Slot >= Slots, s.Txn.ID == 0 && !counts && !onLocks && s.Kind != StepPeek && s.Kind != StepRange:
 		return fmt.Errorf("%w: %+v names no transaction", ErrInvalid, s.Txn)
@@ -106,6 +116,9 @@ func (s *Step) validate(w *Write) error {
 		return fmt.Errorf("%w: a transaction begins and ends in its own slot", ErrInvalid)
 	}
 	err, size := cmp.Or(w.Validate(), s.validateRiders()), 0
+	if s.Defers() {
+		err = cmp.Or(err, s.validateDeferred())
+	}
 	for _, key := range s.Keys {
 		err = cmp.Or(err, key.Validate())
 	}
@@ -121,9 +134,14 @@ func (s *Step) validate(w *Write) error {
 }
 
 func (s *Step) append(buf []byte) []byte {
-	buf = appendRiders(s.Txn.Append(field.AppendUints(buf, uint64(s.Kind), s.Number)), s.Riders)
-	buf = field.AppendUints(AppendLocks(AppendKeys(buf, s.Keys), s.Locks), uint64(len(s.Writes)))
-	for _, w := range s.Writes {
+	buf = AppendRiders(s.Txn.Append(field.AppendUints(buf, uint64(s.Kind), s.Number)), s.Riders)
+	return AppendWrites(AppendLocks(AppendKeys(buf, s.Keys), s.Locks), s.Writes)
+}
+
+// AppendWrites appends the encoding of at most MaxTxnKeys writes.
+func AppendWrites(buf []byte, writes []Write) []byte {
+	buf = field.AppendUints(buf, uint64(len(writes)))
+	for _, w := range writes {
 		// The value is kept apart, so that it is copied only once.
 		bare := Request{Write: w}
 		bare.Value = nil
@@ -132,18 +150,26 @@ func (s *Step) append(buf []byte) []byte {
 	return buf
 }
 
-func readStep(in *field.Reader) (*Step, error) {
-	s := &Step{Kind: StepKind(in.Int(int(StepResolve))), Number: in.Uint(), Txn: ReadTxn(in)}
-	s.Riders, s.Keys, s.Locks = readRiders(in), ReadKeys(in), readLocks(in)
+func readStep(in *field.Reader) (_ *Step, err error) {
+	s := &Step{Kind: StepKind(in.Int(int(StepFinish))), Number: in.Uint(), Txn: ReadTxn(in)}
+	s.Riders, s.Keys, s.Locks = ReadRiders(in), ReadKeys(in), readLocks(in)
+	if s.Writes, err = ReadWrites(in); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// ReadWrites reverses AppendWrites. The values refer to the input.
+func ReadWrites(in *field.Reader) (writes []Write, _ error) {
 	for range in.Int(MaxTxnKeys) {
 		var bare Request
 		if err := bare.Parse(in.Bytes()); err != nil {
 			return nil, err
 		}
 		bare.Value = in.Bytes()
-		s.Writes = append(s.Writes, bare.Write)
+		writes = append(writes, bare.Write)
 	}
-	return s, nil
+	return writes, nil
 }
 
 // Append appends the encoding of t.

@@ -142,7 +142,7 @@ func (t Txn) GiveUp(ctx context.Context, s Store, keys []Key) {
 func (t Txn) Pending(ctx context.Context, s Store) (bool, error) {
 	own := []Lock{{Txn: t, Key: t.Key()}}
 	err := Ask(ctx, s, own)
-	return own[0].Fate == Open, err
+	return own[0].Fate == Open || own[0].Fate == Staged, err
 }
 
 // Wrote reports whether a Swap of t has won the key. It does not wait.

@@ -179,5 +179,8 @@ func (s *Store) Tend(ctx context.Context, chore kv.Chore) (kv.Page, error) {
 	return page, cmp.Or(err, answer.Status.Err())
 }
 
+// MayDefer implements kv.Deferrer.
+func (*Store) MayDefer() bool { return true }
+
 // Map implements kv.Store.
 func (s *Store) Map() *kv.Map { return nil }

@@ -208,7 +208,7 @@ func (v *View) Outcome(k kv.Key, viewOf func(slot int) *View) (kv.Record, error)
 	}
 	txn := s.owner()
 	home, key := viewOf(txn.Slot), recordKey(txn.Key())
-	if d := home.decision(key, home.stored(key)); d.stage == committed && slices.Contains(d.keys, k) {
+	if d := home.decision(key, home.stored(key)); v.hasCommitted(d, viewOf) && slices.Contains(d.keys, k) {
 		s, _ = v.seenBy(txn, k)
 	}
 	v.check(key, home.err)

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -20,35 +21,51 @@ const (
 	pending
 	wounded   // it is pending, and an older transaction has waited for it
 	committed = kv.CommittedStage
+	staged    = committed + 1 // see finish.go
 )
 
 // waitFormat is the first in which a pending row may name a key.
 const waitFormat = 4
 
-// A decision is the value of a transaction's row. Until it is committed, its only key is the last for which it has waited long.
+// A decision is the value of a transaction's row. While it is pending, its only key is the last for which it has waited long.
 type decision struct {
 	stage int
 	txn   kv.Txn
 	keys  []kv.Key
+	// The rest is set if it is staged. Beside are those of its keys whose writes may not have landed.
+	beside     []kv.Key
+	writes     []kv.Write
+	generation uint64
 }
 
 func (d decision) encode() []byte {
-	return kv.AppendKeys(append(d.txn.Append(make([]byte, 0, 32+32*len(d.keys))), byte(d.stage)), d.keys)
+	value := kv.AppendKeys(append(d.txn.Append(make([]byte, 0, 32+32*len(d.keys))), byte(d.stage)), d.keys)
+	if d.stage == staged {
+		value = kv.AppendWrites(field.AppendUints(kv.AppendKeys(value, d.beside), d.generation), d.writes)
+	}
+	return value
 }
 
 func (d decision) open() bool { return d.stage == pending || d.stage == wounded }
 
-// appendLocks appends the locks that remain to be resolved.
+// appendLocks appends the locks that remain to be resolved, or to be looked for.
 func (d decision) appendLocks(locks []kv.Lock) []kv.Lock {
-	for _, key := range d.keys {
+	keys := d.keys
+	if d.stage == staged {
+		keys = d.beside
+	}
+	for _, key := range keys {
 		locks = append(locks, kv.Lock{Txn: d.txn, Key: key, Fate: d.fate()})
 	}
 	return locks
 }
 
 func (d decision) fate() kv.Fate {
-	if d.stage == committed {
+	switch d.stage {
+	case committed:
 		return kv.Apply
+	case staged:
+		return kv.Staged
 	}
 	return kv.Drop
 }
@@ -56,10 +73,15 @@ func (d decision) fate() kv.Fate {
 func (v *View) decision(key string, s stored) (d decision) {
 	in := field.Read(v.visible(s).Value)
 	d.txn = kv.ReadTxn(&in)
-	if in.More() {
-		d.stage, d.keys = in.Int(committed), kv.ReadKeys(&in)
-		v.check(key, in.End())
+	if !in.More() {
+		return d
 	}
+	var err error
+	if d.stage, d.keys = in.Int(staged), kv.ReadKeys(&in); d.stage == staged {
+		d.beside, d.generation = kv.ReadKeys(&in), in.Uint()
+		d.writes, err = kv.ReadWrites(&in)
+	}
+	v.check(key, cmp.Or(err, in.End()))
 	return d
 }
 
@@ -69,32 +91,47 @@ func (b *Batch) begin(r *kv.Request, s *session) (answer kv.Answer) {
 		answer = b.write(r, s)
 	}
 	if key := recordKey(r.Step.Txn.Key()); answer.Status == kv.OK && b.row(key) == nil {
-		value := decision{stage: pending, txn: r.Step.Txn}.encode()
-		lease := kv.Expiry{TrimAfter: kv.MaxTxnTime, TrimTo: len(r.Step.Txn.Append(make([]byte, 0, 32)))}
-		b.put(key, stored{}, kv.Record{Revision: 1, Value: value}, lease)
+		b.pend(key, r.Step.Txn)
 	}
 	return answer
+}
+
+// pend writes a pending row.
+func (b *Batch) pend(key string, t kv.Txn) {
+	lease := kv.Expiry{TrimAfter: kv.MaxTxnTime, TrimTo: len(t.Append(make([]byte, 0, 32)))}
+	b.put(key, stored{}, kv.Record{Revision: 1, Value: decision{stage: pending, txn: t}.encode()}, lease)
+}
+
+// mayCommit returns OK if a transaction is pending, and the Writes of its step would win.
+func (b *Batch) mayCommit(key string, step *kv.Step) kv.Status {
+	switch d := b.decision(key, b.stored(key)); {
+	case d.stage == staged:
+		return kv.Blocked
+	case !d.open():
+		return kv.Aborted
+	}
+	for _, w := range step.Writes {
+		if old := b.stored(recordKey(w.Key)); old.intent != nil || !w.Matches(b.visible(old)) {
+			return kv.Lost
+		}
+		if b.full && !w.Delete {
+			return kv.Full
+		}
+	}
+	return kv.OK
 }
 
 // commit answers kv.StepCommit and kv.StepDiscard. It changes nothing unless the answer is OK.
 func (b *Batch) commit(step *kv.Step, s *session) kv.Answer {
 	key := recordKey(step.Txn.Key())
-	if !b.decision(key, b.stored(key)).open() {
-		return kv.Answer{Status: kv.Aborted}
-	}
-	for _, w := range step.Writes {
-		if old := b.stored(recordKey(w.Key)); old.intent != nil || !w.Matches(b.visible(old)) {
-			return kv.Answer{Status: kv.Lost}
-		}
-		if b.full && !w.Delete {
-			return kv.Answer{Status: kv.Full}
-		}
+	if status := b.mayCommit(key, step); status != kv.OK {
+		return kv.Answer{Status: status}
 	}
 	for _, w := range step.Writes {
 		b.write(&kv.Request{Write: w}, s)
 	}
 	d := decision{stage: aborted, txn: step.Txn, keys: step.Keys}
-	if step.Kind == kv.StepCommit {
+	if step.Kind != kv.StepDiscard {
 		d.stage = committed
 	}
 	b.decide(key, d)
@@ -102,10 +139,16 @@ func (b *Batch) commit(step *kv.Step, s *session) kv.Answer {
 }
 
 // abort answers kv.StepAbort.
-func (b *Batch) abort(step *kv.Step) {
-	if key := recordKey(step.Txn.Key()); b.decision(key, b.stored(key)).stage != committed {
+func (b *Batch) abort(step *kv.Step) kv.Status {
+	key := recordKey(step.Txn.Key())
+	switch b.decision(key, b.stored(key)).stage {
+	case staged:
+		return kv.Blocked
+	case committed:
+	default:
 		b.decide(key, decision{stage: aborted, txn: step.Txn, keys: step.Keys})
 	}
+	return kv.OK
 }
 
 // decide resolves the locks that lie on this shard, and keeps a commit's decision only for the others.
@@ -129,7 +172,7 @@ func (b *Batch) decide(key string, d decision) {
 }
 
 // ask returns the fate of one lock of a kv.StepAsk.
-func (b *Batch) ask(l kv.Lock) kv.Fate {
+func (b *Batch) ask(l kv.Lock, knowsStaged bool) kv.Fate {
 	if !b.serves(l.Txn.Slot) {
 		return kv.Unheard
 	}
@@ -137,6 +180,11 @@ func (b *Batch) ask(l kv.Lock) kv.Fate {
 	row := b.stored(key)
 	notesWait := l.Waiting && l.Fate == kv.Open && b.head.format >= waitFormat
 	switch d := b.decision(key, row); {
+	case d.stage == staged:
+		b.Ended = d.appendLocks(b.Ended)
+		if knowsStaged {
+			return kv.Staged
+		}
 	case d.stage == committed && slices.Contains(d.keys, l.Key):
 		return kv.Apply
 	case d.stage == committed, row.revision == 0:
@@ -214,7 +262,7 @@ func (v *View) huntDecision(key string, row []byte, found *Leftovers) {
 	var s stored
 	v.check(key, s.parse(row))
 	d := v.decision(key, s)
-	if d.stage == committed {
+	if d.stage == committed || d.stage == staged {
 		found.Decided = d.appendLocks(found.Decided)
 	}
 	if d.stage == aborted {

@@ -129,6 +129,9 @@ func (b *Batch) resolve(t kv.Txn, k kv.Key, fate kv.Fate) {
 
 func (b *Batch) resolveIntent(key string, l lock, fate kv.Fate) {
 	s := b.stored(key)
+	if s.owner().ID != l.txn.ID {
+		return // A claim has expired under its lock.
+	}
 	s.intent = nil
 	if fate == kv.Apply && l.next != nil {
 		b.cancel(s.alarm)

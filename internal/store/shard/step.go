@@ -37,6 +37,12 @@ func (v *View) fetchForSteps(requests []*kv.Request) {
 		}
 		for i := range step.Riders {
 			addLock(step.Txn, step.Riders[i].Key)
+			if step.Defers() {
+				keys = append(keys, barKey(step.Riders[i].Key.Slot()))
+			}
+		}
+		if step.Kind == kv.StepFinish {
+			keys = append(keys, barKey(step.Txn.Slot))
 		}
 		for _, k := range step.Keys {
 			add(step.Txn, k)
@@ -45,10 +51,34 @@ func (v *View) fetchForSteps(requests []*kv.Request) {
 			keys = append(keys, recordKey(step.Writes[i].Key))
 		}
 		for _, l := range step.Locks {
-			if step.Kind == kv.StepAsk {
+			if step.Kind == kv.StepAsk || step.Kind == kv.StepDecide {
 				keys = append(keys, recordKey(l.Txn.Key()))
 			} else {
 				add(l.Txn, l.Key)
+			}
+		}
+	}
+	v.fetch(keys)
+	v.fetchForStaged(requests)
+}
+
+// fetchForStaged reads the rows that staged commits name, for the requests that will decide them.
+func (v *View) fetchForStaged(requests []*kv.Request) {
+	var keys []string
+	for _, r := range requests {
+		if r.Step == nil || r.Step.Kind != kv.StepDecide {
+			continue
+		}
+		for _, l := range r.Step.Locks {
+			key := recordKey(l.Txn.Key())
+			d := v.decision(key, v.stored(key))
+			for _, w := range d.writes {
+				d.keys = append(d.keys, w.Key)
+			}
+			for _, k := range d.keys {
+				if v.serves(k.Slot()) {
+					keys = append(keys, recordKey(k), lockKey(k, l.Txn))
+				}
 			}
 		}
 	}
@@ -87,11 +117,11 @@ func (v *View) readStep(k kv.Key, step *kv.Step) (answer kv.Answer) {
 
 // step answers a step that may change something, once its slot, version and holder have passed.
 func (b *Batch) step(r *kv.Request, s *session) (answer kv.Answer) {
-	if b.head.format < txnFormat {
+	if b.head.format < txnFormat || r.Step.Kind >= kv.StepVerify && b.head.format < kv.FinishFormat {
 		return kv.Answer{Status: kv.OldFormat}
 	}
 	b.head.used, b.Transacted = true, true
-	if len(r.Step.Riders) > 0 {
+	if len(r.Step.Riders) > 0 && !r.Step.Defers() {
 		return b.carry(r)
 	}
 	switch step := r.Step; step.Kind {
@@ -113,9 +143,17 @@ func (b *Batch) step(r *kv.Request, s *session) (answer kv.Answer) {
 	case kv.StepRename:
 		return b.rename(r)
 	case kv.StepAbort:
-		b.abort(step)
+		answer.Status = b.abort(step)
 	case kv.StepAsk:
-		answer.Value = fates(step.Locks, b.ask)
+		answer.Value = fates(step.Locks, func(l kv.Lock) kv.Fate { return b.ask(l, step.Number != 0) })
+	case kv.StepVerify:
+		answer.Value = fates(step.Locks, b.verify)
+	case kv.StepDecide:
+		answer.Value = fates(step.Locks, b.decideStaged)
+	case kv.StepApply:
+		return b.apply(step)
+	case kv.StepFinish:
+		return b.finish(step, s)
 	default:
 		answer.Value = fates(step.Locks, b.obey)
 	}

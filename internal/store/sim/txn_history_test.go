@@ -28,6 +28,8 @@ type action struct {
 	number    int64 // that it writes, takes or gives
 	saw, most int64
 	succeeded bool
+	// deferred is set if it goes with the commit.
+	deferred bool
 }
 
 // replay applies a to the state, and reports whether it would have had its result.
@@ -65,6 +67,8 @@ type event struct {
 	actions []action
 	// discarded says that it wrote nothing, and doubtful that it may not have happened.
 	discarded, doubtful bool
+	// luck chooses how its deferred writes are sent.
+	luck uint64
 }
 
 // serial is the model of a store that runs one event at a time. A history that is linearizable in it is strictly serializable.
@@ -91,6 +95,7 @@ type txnHistory struct {
 	mu     sync.Mutex
 	events []porcupine.Operation
 	ended  []endedTxn
+	broken error
 }
 
 // An endedTxn has reached its commit, which also writes its claim.
@@ -174,8 +179,11 @@ func (h *txnHistory) transact(ctx context.Context, s kv.Store, e event, between 
 	d := kv.Decision{Discard: e.discarded, Writes: []kv.Write{{Key: claim.Key, If: r.Revision, Value: []byte("decided")}}}
 	riding := &pillion{Store: s}
 	for i := range e.actions {
+		if e.actions[i].deferred {
+			continue
+		}
 		between()
-		if began%2 == 0 {
+		if began%2 == 0 && e.luck == 0 {
 			riding.next = h.riderOf(e.actions[i+1:])
 		}
 		if h.act(ctx, riding, t, &e.actions[i], &d) != nil {
@@ -184,8 +192,14 @@ func (h *txnHistory) transact(ctx context.Context, s kv.Store, e event, between 
 		}
 	}
 	between()
-	err = t.Commit(ctx, s, d)
+	d.Deferred = h.deferredOf(e.actions)
+	err = finish(ctx, s, t, d, e.luck)
 	ended := h.clock.Add(1)
+	if err == nil && e.luck%5 == 1 {
+		h.checkReplay(ctx, s, claim.Key)
+	} else if e.luck%5 == 2 {
+		_ = t.Abort(ctx, s, d.Keys) // A retry may do so at any time.
+	}
 	if errors.Is(err, outcome.ErrUnknown) {
 		ended, _ = math.MaxInt64, t.Abort(ctx, s, d.Keys)
 	}
@@ -247,8 +261,8 @@ func (h *txnHistory) check(ctx context.Context, s kv.Store) (commits int, err er
 			return 0, errors.Join(fmt.Errorf("a claim has %q, which its commit's result denies", r.Value), t.err)
 		}
 	}
-	if porcupine.CheckOperations(serial.ToModel(), h.events) {
-		return commits, nil
+	if h.broken != nil || porcupine.CheckOperations(serial.ToModel(), h.events) {
+		return commits, h.broken
 	}
 	err = errors.New("the history is not strictly serializable")
 	for _, e := range h.events {

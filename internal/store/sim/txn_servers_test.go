@@ -95,6 +95,40 @@ func keepTransferring(ctx context.Context, s kv.Store, random *rand.Rand) {
 	}
 }
 
+// keepFinishing is keepTransferring with the gives deferred. Each transfer takes two units, for two counters.
+func keepFinishing(ctx context.Context, s kv.Store, random *rand.Rand) {
+	for sleep.For(ctx, time.Duration(random.Int64N(int64(100*time.Millisecond)))) {
+		t, n, luck := kv.NewTxn(random.IntN(kv.Slots), random.Uint64()|1), random.IntN(accounts), random.Uint64()
+		if d, err := beginDeferredTransfer(ctx, s, t, n); err == nil && finish(ctx, s, t, d, luck) != nil {
+			t.GiveUp(ctx, s, d.AllKeys())
+		}
+	}
+}
+
+// beginDeferredTransfer takes two units from an account, and returns the decision that gives them to two counters.
+func beginDeferredTransfer(ctx context.Context, s kv.Store, t kv.Txn, n int) (d kv.Decision, err error) {
+	d.Keys = []kv.Key{account(n)}
+	for _, to := range []int{n, (n + 1) % accounts} {
+		d.Deferred = append(d.Deferred, kv.Rider{Kind: kv.StepGive, Number: 1, Write: kv.Write{Key: stock(to)}})
+	}
+	if err := t.Begin(ctx, s, kv.Writer{}); err != nil {
+		return d, err
+	}
+	r, err := t.Lock(ctx, s, kv.Writer{}, account(n))
+	if err == nil {
+		_, _, _, err = t.Swap(ctx, s, kv.Write{Key: account(n), If: r.Revision, Value: strconv.AppendInt(nil, numberIn(r)-2, 10)})
+	}
+	return d, err
+}
+
+// keepDeferring is keepTransacting for transactions that defer writes.
+func keepDeferring(ctx context.Context, s kv.Store, random *rand.Rand, histories []txnHistory) {
+	for began := time.Now(); sleep.For(ctx, time.Duration(random.Int64N(int64(200*time.Millisecond)))); {
+		h := &histories[int(time.Since(began)/time.Second)%len(histories)]
+		h.transact(ctx, s, event{actions: h.drawDeferring(random, []int{0, 1, 2, 3, 4}), luck: random.Uint64()}, func() {})
+	}
+}
+
 // keepTransacting adds to one history after another until ctx ends.
 func keepTransacting(ctx context.Context, s kv.Store, random *rand.Rand, histories []txnHistory) {
 	pause := func() { sleep.For(ctx, time.Duration(random.Int64N(int64(30*time.Millisecond)))) }
@@ -132,6 +166,9 @@ func runTransactions(t *testing.T, seed int) {
 		first, second := rand.New(rand.NewPCG(w.random.Uint64(), 0)), rand.New(rand.NewPCG(w.random.Uint64(), 0))
 		clients.Go(func() { keepTransferring(ctx, s, first) })
 		clients.Go(func() { keepTransacting(ctx, s, second, histories) })
+		third, fourth := rand.New(rand.NewPCG(uint64(seed), uint64(2*i))), rand.New(rand.NewPCG(uint64(seed), uint64(2*i+1)))
+		clients.Go(func() { keepFinishing(ctx, s, third) })
+		clients.Go(func() { keepDeferring(ctx, s, fourth, histories) })
 	}
 	fault := func() {
 		group := pick(w, slices.DeleteFunc(slices.Clone(w.shards), func(group []*server) bool { return group == nil })...)

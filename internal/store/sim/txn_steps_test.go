@@ -35,6 +35,9 @@ type schedule struct {
 	*testing.T
 	random *rand.Rand
 	faulty bool
+	// defers is set if its transactions defer writes, and locates if its actors know which shard owns a slot.
+	defers, locates bool
+
 	shards *kv.Map
 	rows   []*rows
 	turns  int
@@ -251,6 +254,9 @@ func (s *schedule) run(h *txnHistory) (commits int) {
 	}
 	for range 2 + s.random.IntN(3) {
 		e := event{actions: draw(2 + s.random.IntN(3)), discarded: s.random.IntN(6) == 0}
+		if s.defers {
+			e = event{actions: h.drawDeferring(s.random, among), luck: s.random.Uint64()}
+		}
 		s.spawn(func(a *actor) { h.transact(s.Context(), a, e, func() {}) })
 	}
 	for range s.random.IntN(3) {
