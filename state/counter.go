@@ -5,13 +5,14 @@ import (
 
 	"github.com/placewell/placewell/internal/agent"
 	"github.com/placewell/placewell/internal/agent/table"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 // ErrNotEnough matches the error of a take that its counter could not cover. That is a *Shortage.
-var ErrNotEnough = table.ErrNotEnough
+var ErrNotEnough = kv.ErrNotEnough
 
 // A Shortage says which Counter had less than which Amount under which Key.
-type Shortage = table.Shortage
+type Shortage = kv.Shortage
 
 // A Counter maps string keys of up to 1 KiB to quantities from 0 to 2^60, such as the space left on each sailing.
 // Each is 0 until something is given to it. Transactions take turns at a record, but any number of them can

@@ -130,6 +130,7 @@ type method struct {
 	name           string
 	index, module  int
 	request, reply bufferSizeHint
+	habit          txn.Habit
 }
 
 // New returns an agent that has no lease and runs no module.

@@ -35,10 +35,17 @@ func (s *leasedStore) tie(w *kv.Write) {
 		return
 	}
 	term := s.agent.lease.term.Load()
-	if w.Lease = term; slices.ContainsFunc(s.agent.onlyModules, s.agent.host.Holds) {
+	if w.Lease = term; s.isExclusive() {
 		w.Lease = exclusiveTerm{term}
 	}
 }
+
+func (s *leasedStore) isExclusive() bool {
+	return slices.ContainsFunc(s.agent.onlyModules, s.agent.host.Holds)
+}
+
+// MayDefer implements kv.Deferrer. Another process may send a deferred write, so it could land after an exclusiveTerm.
+func (s *leasedStore) MayDefer() bool { return !s.isExclusive() && kv.MayDefer(s.Store) }
 
 // exclusiveTerm is the kv.ExclusiveLease of a process that has a module's only replica.
 type exclusiveTerm struct{ *leaseTerm }

@@ -56,7 +56,7 @@ func (c *callState) enterTransaction(ctx context.Context, from *frame) (err erro
 func (c *callState) departTransaction() ([]byte, error) {
 	s := c.scope
 	defer s.timed.Child(control.InStore).End()
-	return s.txn.Depart(s.context(), kv.Writer(s.agent.authorOf(c.from)))
+	return s.txn.Depart(s.context(), kv.Writer(s.agent.authorOf(c.from)), &s.agent.methods[c.site.Method].habit)
 }
 
 // closeTransaction waits for the writes of a handler or method that has returned.
@@ -80,6 +80,11 @@ func (a *Agent) transactionOf(ctx context.Context, x *relay.Exchange) (*txn.Scop
 // commits a request with a key, along with its answer. Any other is committed here.
 func (w *response) decide(ctx context.Context, result relay.Result, end *ending) relay.Result {
 	s, a, keyed := w.scope, w.scope.agent, w.Transaction() != ""
+	if keyed && result.Outcome == relay.Done && w.isSuccess() {
+		writes := s.timed.Child(control.InStore)
+		s.txn.Prepare(kv.Writer{Version: w.Version()})
+		writes.End()
+	}
 	decision, err := s.txn.Decision(w.isSuccess())
 	if keyed {
 		w.Decision = ledger.AppendDecision(make([]byte, 0, 256), a.config.Store, &decision)

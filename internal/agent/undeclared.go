@@ -8,6 +8,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/travel"
 	"github.com/placewell/placewell/internal/agent/txn"
 	"github.com/placewell/placewell/internal/cluster/notice"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 // These are the errors of the runtime that package travel cannot import.
@@ -17,9 +18,9 @@ func init() {
 	travel.DeclareSentinel(table.ErrBadCursor)
 	travel.DeclareSentinel(table.ErrExists)
 	travel.DeclareSentinel(table.ErrIndexIncomplete)
-	travel.DeclareSentinel(table.ErrNotEnough)
+	travel.DeclareSentinel(kv.ErrNotEnough)
 	travel.DeclareSentinel(txn.ErrTooLarge)
-	travel.DeclareType(reflect.TypeFor[*table.Shortage]())
+	travel.DeclareType(reflect.TypeFor[*kv.Shortage]())
 	travel.DeclareType(reflect.TypeFor[runawayError]())
 }
 

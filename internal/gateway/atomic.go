@@ -49,6 +49,10 @@ func (id *identity) decide(err error) error {
 		result = q.abortedBy(errLongAnswer, false)
 	case result.Outcome == relay.Done:
 		err = book.Commit(q.attempt, q.reply.Decision, q.version.number, q.reply.Encoded, id.links(q.reply.Encoded)...)
+		if errors.Is(err, ledger.ErrWriteFailed) {
+			result = q.abortedBy(err, false)
+			break
+		}
 		if !errors.Is(err, outcome.ErrAborted) {
 			return err
 		}

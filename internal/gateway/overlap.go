@@ -147,10 +147,10 @@ func (q *request) sendEarly(conn rpc.Coalescing) error {
 
 // awaitPosted reports whether the process has stored the answer.
 func (q *request) awaitPosted(began time.Time) bool {
-	if !q.reply.Overlapped.Posted {
+	if q.reply.Overlapped.Posted == 0 {
 		return false
 	}
-	stored := q.gateway.ledger.AwaitAnswer(q.attempt)
+	stored := q.gateway.ledger.AwaitAnswer(q.attempt, q.reply.Overlapped.Posted)
 	if !stored {
 		q.gateway.overlapCredit.spend(time.Since(began))
 	}

@@ -205,7 +205,7 @@ func (q *request) forward(began time.Time) error {
 	relayed.Streamed = q.bodyStreamed || q.spooled != nil
 	relayed.ID, relayed.Token, relayed.StreamsEarly = q.id[0], q.attempt.Token(), q.shortOfRoom()
 	if e.Atomic {
-		relayed.Atomic, relayed.Transaction = true, q.gateway.ledger.AppendTransaction(make([]byte, 0, 64), q.attempt)
+		relayed.Atomic, relayed.Transaction = true, q.gateway.ledger.AppendTransaction(make([]byte, 0, 64), q.attempt, q.version.overlaps)
 	}
 	relayed.Header, relayed.Local, relayed.Claim = q.header, q.local, q.overlap.claim
 	q.encoded = relayed.Append(buffer.Grow(q.encoded, len(relayed.Body)+512))

@@ -109,6 +109,7 @@ func (s *server) await(ctx context.Context, told kv.Testimony) (kv.Description, 
 		known := s.history.evidence()
 		err = s.viewAnyShard(ctx, nil, func(v *shard.View) {
 			d.Time, d.Instant, d.Holder.Shard, d.Stopped = v.Date(), v.Instant(), v.Settings().ID(), v.Stopped()
+			d.Format = v.Settings().Format
 			d.Descends = v.NeedsReminder(false) && !v.Unchecked(told.Commits...)
 			if d.Doubtful = known.unproven(v); known.hearing && v.NeedsReminder(known.expected) {
 				early = errHearing

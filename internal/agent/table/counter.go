@@ -10,21 +10,6 @@ import (
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
-// ErrNotEnough matches every *Shortage.
-var ErrNotEnough = errors.New("not enough")
-
-// A Shortage is the error of a take that a counter could not cover.
-type Shortage struct {
-	Counter, Key string
-	Amount       int64
-}
-
-func (s *Shortage) Error() string {
-	return fmt.Sprintf("counter %q, key %.80q: there is less than %d", s.Counter, s.Key, s.Amount)
-}
-
-func (s *Shortage) Unwrap() error { return ErrNotEnough }
-
 // A Counter is a set of quantities that never go below zero. They have no schema, so no deploy need know of them.
 type Counter struct {
 	name, space string
@@ -43,12 +28,12 @@ func DeclareCounter(name string) *Counter {
 	return c
 }
 
-// Take subtracts an amount, or returns a *Shortage. Without wait, it returns at once if it is in a transaction.
+// Take subtracts an amount, or returns a *kv.Shortage. Without wait, it returns at once if it is in a transaction.
 func (c *Counter) Take(ctx context.Context, key string, amount int64, wait bool) error {
 	switch err := c.take(ctx, key, amount, wait); {
 	case !wait:
 		return txn.FailUnawaited(ctx, err)
-	case errors.Is(err, ErrNotEnough):
+	case errors.Is(err, kv.ErrNotEnough):
 		return txn.NoteError(ctx, err)
 	default:
 		return txn.FailWrite(ctx, err)
@@ -60,25 +45,18 @@ func (c *Counter) take(ctx context.Context, key string, amount int64, wait bool)
 	defer s.end()
 	take := func(op *txn.Op) error {
 		taken, err := op.Take(amount)
-		return c.takeError(key, amount, taken, err)
+		return c.key(key).TakeError(amount, taken, err)
 	}
 	switch {
 	case err != nil:
 		return c.describe(key, err)
 	case s.txn == nil:
 		taken, _, err := kv.Txn{}.Take(ctx, s.config.Store, s.writer(), c.key(key), amount)
-		return outcome.Note(ctx, c.takeError(key, amount, taken, err))
+		return outcome.Note(ctx, c.key(key).TakeError(amount, taken, err))
 	case wait:
 		return s.txn.Do(ctx, s.writer(), c.key(key), take)
 	}
-	return s.txn.StartWith(ctx, s.writer(), c.rider(kv.StepTake, key, amount), take)
-}
-
-func (c *Counter) takeError(key string, amount int64, taken bool, err error) error {
-	if err == nil && !taken {
-		return &Shortage{c.name, key, amount}
-	}
-	return c.describe(key, err)
+	return s.txn.Write(ctx, s.writer(), c.rider(kv.StepTake, key, amount))
 }
 
 // Give adds an amount. It returns at once if it is in a transaction.
@@ -90,7 +68,7 @@ func (c *Counter) Give(ctx context.Context, key string, amount int64) error {
 	case s.txn == nil:
 		err = kv.Txn{}.Give(ctx, s.config.Store, s.writer(), c.key(key), amount)
 	default:
-		err = s.txn.StartWith(ctx, s.writer(), c.rider(kv.StepGive, key, amount), func(op *txn.Op) error { return c.describe(key, op.Give(amount)) })
+		err = s.txn.Write(ctx, s.writer(), c.rider(kv.StepGive, key, amount))
 	}
 	return txn.FailUnawaited(ctx, outcome.Note(ctx, c.describe(key, err)))
 }
@@ -163,9 +141,4 @@ func (c *Counter) rider(kind kv.StepKind, key string, amount int64) kv.Rider {
 	return kv.Rider{Kind: kind, Number: uint64(amount), Write: kv.Write{Key: c.key(key)}}
 }
 
-func (c *Counter) describe(key string, err error) error {
-	if err == nil {
-		return nil
-	}
-	return fmt.Errorf("counter %q, key %.80q: %w", c.name, key, err)
-}
+func (c *Counter) describe(key string, err error) error { return c.key(key).CounterError(err) }

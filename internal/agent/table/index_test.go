@@ -157,7 +157,7 @@ func TestAnEntrySurvivesTwoProcessesThatRaceInOneTransaction(t *testing.T) {
 	ctx := (&harbour{t: t, store: store}).deploy(indexedCrates)
 	must.Pass(t, indexedCrates.Put(ctx, "a", crate{}))
 	must.Pass(t, state.Atomically(ctx, func(inner context.Context) error {
-		header := must.Have(txn.Of(inner).Depart(inner, kv.Writer{}))(t)
+		header := must.Have(txn.Of(inner).Depart(inner, kv.Writer{}, nil))(t)
 		elsewhere := txn.With(ctx, must.Have(txn.Join(ctx, store.Store, header))(t))
 		store.before = func(w kv.Write) {
 			if w.Delete {

@@ -25,7 +25,7 @@ func TestAChainOfWaitsIsNoDeadlockJustAfterARealOne(t *testing.T) {
 
 func TestASecondTakeIsNoDeadlock(t *testing.T) {
 	withAccounts(t, func(ctx context.Context, t *testing.T) {
-		give := func(ctx context.Context) error { return space.Give(ctx, "hold", 1) }
+		give := func(ctx context.Context) error { return errors.Join(space.Give(ctx, "hold", 1), state.Flush(ctx)) }
 		take := func(ctx context.Context) error { return space.Take(ctx, "hold", 1) }
 		wantError(t, give(ctx), nil)
 		wantError(t, sideBySide(from(0, give, pause(500)), from(5, pause(20), addTo(0)), from(10, addTo(0), take, take))(ctx), nil)
@@ -47,7 +47,7 @@ func TestASecondTakeIsNoDeadlock(t *testing.T) {
 
 func TestAWaitThatHasEndedIsNoDeadlock(t *testing.T) {
 	withAccounts(t, func(ctx context.Context, t *testing.T) {
-		give := func(ctx context.Context) error { return space.Give(ctx, "hold", 1) }
+		give := func(ctx context.Context) error { return errors.Join(space.Give(ctx, "hold", 1), state.Flush(ctx)) }
 		take := func(ctx context.Context) error { return space.Take(ctx, "hold", 1) }
 		// The first taker waits for 100 ms, and then only sleeps. The second waits later, for another give.
 		err := sideBySide(from(0, give, give, pause(100)), from(1, take, pause(900)), from(150, give, pause(500)),

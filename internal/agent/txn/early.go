@@ -2,6 +2,7 @@ package txn
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/sleep"
@@ -15,10 +16,17 @@ import (
 //
 // A first write that fails must end the wait too. It writes the record as it was, or else aborts the transaction.
 
-// noteDeparture counts a call that leaves the process, and returns the keys that it names.
-func (s *Scope) noteDeparture() (underWay []kv.Key) {
+// noteDeparture counts a call that leaves the process. It returns the keys that the call names, and any deferred writes that it takes along.
+func (s *Scope) noteDeparture(habit *Habit) (underWay []kv.Key, lends bool, lent []deferredWrite) {
+	mayDefer := habit.isCalm() && kv.MayDefer(s.store.Store)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.remoteCalls == 0 && s.isOnlyWork() {
+		s.habit, s.departedAt, lends = habit, s.clock, mayDefer && s.defers
+	}
+	if !lends {
+		s.release(anyWrite)
+	}
 	s.departed = true
 	s.remoteCalls++
 	for _, k := range s.keys {
@@ -26,7 +34,7 @@ func (s *Scope) noteDeparture() (underWay []kv.Key) {
 			underWay = append(underWay, k.Key)
 		}
 	}
-	return underWay
+	return underWay, lends, slices.Clone(s.deferred)
 }
 
 // rewrite takes the place of a first write that has failed. That fails the transaction, so this is never applied.

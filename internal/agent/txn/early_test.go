@@ -39,7 +39,7 @@ func TestACallOvertakesOnlyARecordsFirstWriteAndStillSeesIt(t *testing.T) {
 			for _, action := range []byte(script) {
 				switch action {
 				case '>':
-					scope = must.Get(txn.Join(ctx, store, must.Get(scope.Depart(ctx, kv.Writer{}))))
+					scope = must.Get(txn.Join(ctx, store, must.Get(scope.Depart(ctx, kv.Writer{}, nil))))
 				case '+':
 					must.Pass(t, scope.Overwrite(t.Context(), kv.Writer{}, kv.Key{Space: "t", Name: "other"}, nil))
 				default:
@@ -63,7 +63,7 @@ func TestACallOvertakesOnlyARecordsFirstWriteAndStillSeesIt(t *testing.T) {
 // depart begins a call to another process. It returns the method's scope, and what ends the call.
 func depart(t *testing.T, caller *txn.Scope, store kv.Store) (method *txn.Scope, reply func()) {
 	call := must.Have(caller.Enter())(t)
-	method = must.Have(txn.Join(t.Context(), store, must.Have(call.Depart(t.Context(), kv.Writer{}))(t)))(t)
+	method = must.Have(txn.Join(t.Context(), store, must.Have(call.Depart(t.Context(), kv.Writer{}, nil))(t)))(t)
 	return method, func() {
 		method.Close()
 		must.Have(call.CutReport(method.AppendReport(nil), nil))(t)

@@ -38,10 +38,10 @@ func TestTheInstantFollowsATransactionFromItsClaimToItsCommit(t *testing.T) {
 
 	var handler, method *txn.Scope
 	hop(gateway, caller, func() {
-		handler = must.Get(txn.Join(ctx, txn.WatchQueues(caller, nil), book.AppendTransaction(nil, attempt)))
+		handler = must.Get(txn.Join(ctx, txn.WatchQueues(caller, nil), book.AppendTransaction(nil, attempt, true)))
 	})
 	hop(caller, callee, func() {
-		method = must.Get(txn.Join(ctx, txn.WatchQueues(callee, nil), must.Get(handler.Depart(ctx, kv.Writer{}))))
+		method = must.Get(txn.Join(ctx, txn.WatchQueues(callee, nil), must.Get(handler.Depart(ctx, kv.Writer{}, nil))))
 	})
 	hop(callee, caller, func() { must.Get(handler.CutReport(method.AppendReport(nil), nil)) })
 	hop(caller, gateway, func() {

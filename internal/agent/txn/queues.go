@@ -25,6 +25,9 @@ func (s *queuedStore) Step(ctx context.Context, w kv.Write, step kv.Step) (kv.An
 	return answer, err
 }
 
+// LikelyOwner implements kv.Locator.
+func (s *queuedStore) LikelyOwner(slot int) uint8 { return kv.LikelyOwner(s.Store, slot) }
+
 // A key has a queue if so many of a process's steps have waited for it in one window, and for so long in all.
 const (
 	queueWindow = 5 * time.Second
@@ -64,6 +67,9 @@ func (s *watchedStore) Step(ctx context.Context, w kv.Write, step kv.Step) (kv.A
 
 // LikelyOwner implements kv.Locator.
 func (s *watchedStore) LikelyOwner(slot int) uint8 { return kv.LikelyOwner(s.Store, slot) }
+
+// MayDefer implements kv.Deferrer.
+func (s *watchedStore) MayDefer() bool { return kv.MayDefer(s.Store) }
 
 func (s *watchedStore) note(key kv.Key, waited time.Duration) {
 	s.mu.Lock()

@@ -16,31 +16,32 @@ const sendAfter = 250 * time.Microsecond
 // StartWith is Start for an operation whose first step is known. If that
 // step rides with another and is applied, the operation is over, and run is not called.
 func (s *Scope) StartWith(ctx context.Context, by kv.Writer, first kv.Rider, run func(*Op) error) error {
-	op := &Op{scope: s, ctx: s.ctx, by: by, key: first.Key, swaps: first.Kind == kv.StepSwap, commutes: first.Kind == kv.StepTake}
+	op := s.newOp(by, &first)
 	if err := op.queue(false); err != nil {
 		return err
 	}
 	defer op.awaitIfShared(ctx)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	op.dispatch(first, run)
+	return nil
+}
+
+func (s *Scope) newOp(by kv.Writer, first *kv.Rider) *Op {
+	return &Op{scope: s, ctx: s.ctx, by: by, key: first.Key, swaps: first.Kind == kv.StepSwap, commutes: first.Kind == kv.StepTake}
+}
+
+// dispatch starts an operation that has been queued, or leaves it for a step to carry. The caller holds mu.
+func (op *Op) dispatch(first kv.Rider, run func(*Op) error) {
+	s := op.scope
 	if op.shared || op.before != nil || s.keys[op.place].writtenByCaller || len(first.Value) > kv.MaxRiderBytes {
 		go op.complete(run)
-		return nil
+		return
 	}
 	if len(s.unsent) == 0 {
 		s.overdue = time.AfterFunc(sendAfter, s.send)
 	}
 	s.unsent = append(slices.Grow(s.unsent, 4), unsentWrite{op, first, run})
-	return nil
-}
-
-// Overwrite is StartWith for a write or a deletion that does not depend on the record.
-func (s *Scope) Overwrite(ctx context.Context, by kv.Writer, key kv.Key, value []byte) error {
-	w := kv.Write{Key: key, Always: true, Value: value, Delete: value == nil}
-	return s.StartWith(ctx, by, kv.Rider{Kind: kv.StepSwap, Write: w}, func(op *Op) error {
-		_, _, err := op.Swap(w)
-		return err
-	})
 }
 
 type unsentWrite struct {

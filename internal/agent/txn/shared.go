@@ -59,6 +59,7 @@ func (op *Op) awaitIfShared(ctx context.Context) {
 func (b *branch) NoteBlocked(key kv.Key, riders []kv.Rider) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.waited = true
 	b.keys[b.use(key)].block()
 	for i := range riders {
 		b.keys[b.use(riders[i].Key)].block()

@@ -90,6 +90,9 @@ func GrowStack(i int) byte {
 // Flush waits for the operations that the process has started. It returns why the transaction
 // is broken, or else why the work of s has failed.
 func (s *Scope) Flush(ctx context.Context) error {
+	s.mu.Lock()
+	s.release(ownWrite)
+	s.mu.Unlock()
 	if err := s.await(ctx, true); err != nil {
 		return err
 	}
@@ -182,6 +185,28 @@ func (op *Op) queue(awaited bool) error {
 	s := op.scope
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if err := op.admit(awaited); err != nil {
+		return err
+	}
+	s.release(func(w *deferredWrite) bool { return w.Key == op.key || awaited && s.remoteCalls == 0 && ownWrite(w) })
+	op.enqueue()
+	return nil
+}
+
+// enqueue puts op after the other operations on its key. The caller holds mu.
+func (op *Op) enqueue() {
+	s := op.scope
+	k := &s.keys[op.place]
+	op.shared = s.called || s.remoteCalls > 0
+	op.firstWrite = op.swaps && !op.shared && !k.locked && k.last == nil
+	k.firstWrite = op.firstWrite
+	op.before, op.done = k.last, make(chan struct{})
+	k.last = op.done
+}
+
+// admit counts op as work of its scope. The caller holds mu.
+func (op *Op) admit(awaited bool) error {
+	s := op.scope
 	if err := s.usable(); err != nil {
 		return err
 	}
@@ -190,11 +215,7 @@ func (op *Op) queue(awaited bool) error {
 		return s.broken
 	}
 	k := &s.keys[op.place]
-	op.shared = s.called || s.remoteCalls > 0
-	op.firstWrite = op.swaps && !op.shared && !k.locked && k.last == nil
-	k.firstWrite = op.firstWrite
-	op.before, op.done = k.last, make(chan struct{})
-	k.last, k.usedAt, k.ordered = op.done, s.tick(), k.ordered || !op.commutes
+	k.usedAt, k.ordered = s.tick(), k.ordered || !op.commutes
 	if !op.key.IsCounter() {
 		op.access = s.startAccess()
 		op.access.place = op.place

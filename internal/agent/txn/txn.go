@@ -70,6 +70,12 @@ type branch struct {
 	// unsent are the writes that wait for a step to carry them, until overdue.
 	unsent  []unsentWrite
 	overdue *time.Timer
+	// defers is set if the branch may defer writes: whoever takes its report or its decision will have them made.
+	defers   bool
+	deferred []deferredWrite
+	borrowed []borrowedWrite
+	// waited is set once a step of the transaction has met a lock.
+	waited bool
 	// broken is the first reason why the transaction cannot be decided.
 	broken error
 
@@ -102,6 +108,9 @@ type Scope struct {
 	// accesses has those of each strand in order. Call is how its parent began it.
 	accesses []access
 	call     access
+	// habit is set if its call was the branch's only work as it departed, at departedAt.
+	habit      *Habit
+	departedAt int
 }
 
 // Key is the context key of a *Scope, which is nil outside a transaction.
@@ -118,7 +127,9 @@ func With(ctx context.Context, s *Scope) context.Context { return context.WithVa
 
 // New starts a transaction. It costs nothing in the store until its first step or remote call.
 func New(ctx context.Context, store kv.Store) *Scope {
-	return newBranch(ctx, store, kv.NewTxn(rand.IntN(kv.Slots), rand.Uint64()|1), MaxTime)
+	s := newBranch(ctx, store, kv.NewTxn(rand.IntN(kv.Slots), rand.Uint64()|1), MaxTime)
+	s.defers = true
+	return s
 }
 
 func newBranch(ctx context.Context, store kv.Store, id kv.Txn, left time.Duration) *Scope {

@@ -21,20 +21,28 @@ var abortedAnswer = (&relay.Answer{Result: relay.Result{Outcome: relay.Aborted, 
 func (e entry) isAtomicClaim() bool { return e.state == running && len(e.answer) > 0 }
 
 // AppendTransaction appends what txn.Join needs, if the attempt has begun a transaction. The attempt may be nil.
-func (l *Ledger) AppendTransaction(buf []byte, a *Attempt) []byte {
+// A build of release.Previous must not be told that it may defer writes.
+func (l *Ledger) AppendTransaction(buf []byte, a *Attempt, mayDefer bool) []byte {
 	if a == nil || a.txn.ID == 0 {
 		return buf
 	}
-	return field.AppendUints(a.txn.Append(buf), uint64(kv.MaxTxnTime), uint64(kv.ClockOf(l.store).Instant()))
+	buf = field.AppendUints(a.txn.Append(buf), uint64(kv.MaxTxnTime), uint64(kv.ClockOf(l.store).Instant()))
+	if mayDefer {
+		buf = field.AppendUints(buf, 1)
+	}
+	return buf
 }
 
-// AppendDecision encodes the keys and reads of a decision that a process has reached, for its gateway.
+// AppendDecision encodes the keys, reads and deferred writes of a decision that a process has reached, for its gateway.
 // It adds the instant of the process's store, so that the commit comes after the locks.
 func AppendDecision(buf []byte, store kv.Store, d *kv.Decision) []byte {
 	buf = kv.AppendKeys(field.AppendUints(buf, field.Flags(d.Discard), uint64(kv.ClockOf(store).Instant())), d.Keys)
 	buf = field.AppendUints(buf, uint64(len(d.Reads)))
 	for _, r := range d.Reads {
 		buf = field.AppendUints(r.Key.Append(buf), r.Mark)
+	}
+	if len(d.Deferred) > 0 {
+		buf = kv.AppendRiders(buf, d.Deferred)
 	}
 	return buf
 }
@@ -46,6 +54,9 @@ func parseDecision(store kv.Store, encoded []byte) (d kv.Decision, _ error) {
 	d.Keys = kv.ReadKeys(&in)
 	for range in.Int(kv.MaxTxnKeys) {
 		d.Reads = append(d.Reads, kv.Read{Key: kv.ReadKey(&in), Mark: in.Uint()})
+	}
+	if in.More() {
+		d.Deferred = kv.ReadRiders(&in)
 	}
 	return d, in.End()
 }

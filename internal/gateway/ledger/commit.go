@@ -24,7 +24,7 @@ func (a *Attempt) MakeAtomic() {
 // clock stands still while the shard is down. So what a key has been told never goes back, whatever any clock says.
 
 // Commit is Settle for an atomic attempt. It stores the answer in the write that decides the
-// transaction. An error matches either outcome.ErrAborted or outcome.ErrUnknown.
+// transaction. An error matches either outcome.ErrAborted or outcome.ErrUnknown, or else ErrWriteFailed, and Abort must then follow.
 func (l *Ledger) Commit(a *Attempt, decision []byte, version uint64, answer []byte, links ...Digest) error {
 	ctx := l.newWriteContext(&l.life, storeRetryTimeout)
 	defer ctx.finish()
@@ -37,10 +37,10 @@ func (l *Ledger) Commit(a *Attempt, decision []byte, version uint64, answer []by
 	if a.answerPosted && l.readDecision(ctx, a) == nil {
 		return nil // Only the receipt was late, as all are when a shard stalls.
 	}
-	if err := a.txn.Commit(ctx, l.store, d); err != nil {
-		return l.learnDecision(ctx, a, d.Keys, err)
+	if err = l.commit(ctx, a, &d); err == nil || errors.Is(err, ErrWriteFailed) {
+		return err
 	}
-	return nil
+	return l.learnDecision(ctx, a, d.Keys, err)
 }
 
 // Recall aborts an atomic attempt whose claim was posted and whose process was lost, since that may yet post its commit.
@@ -105,6 +105,7 @@ func (l *Ledger) Abort(a *Attempt, decision []byte, version uint64, answer []byt
 	ctx := l.newWriteContext(&l.life, storeRetryTimeout)
 	defer ctx.finish()
 	d, _ := parseDecision(l.store, decision) // A key that is not locked does no harm.
+	d.Keys = d.AllKeys()
 	a.settle(version, answer)
 	discard := kv.Decision{Keys: d.Keys, Writes: []kv.Write{a.next()}, Discard: true}
 	for backoff := newBackoff(); ; {

@@ -14,13 +14,14 @@ import (
 // Each posted write is the very one that Claim or Settle would make. So a gateway that misses a
 // receipt calls those with the same attempt, and they recognise a write that has landed already.
 // On an Atomic route they begin and decide the transaction, and a gateway that misses the second receipt calls Commit.
+// A commit with deferred writes has a leg for each of their shards, and the gateway needs the receipt of every one.
 
 // maxPosted is the size of the largest answer that a process posts.
 const maxPosted = 16 << 10
 
-// The receipts of an attempt's two writes have these tags.
-func (a *Attempt) claimTag() uint64  { return a.goal.attempt }
-func (a *Attempt) answerTag() uint64 { return ^a.goal.attempt }
+// The receipts of an attempt's writes have these tags. Only a commit has more than one leg.
+func (a *Attempt) claimTag() uint64         { return a.goal.attempt }
+func (a *Attempt) answerTag(leg int) uint64 { return ^a.goal.attempt + uint64(leg) }
 
 // PrepareOverlap appends what a process needs for AwaitClaim. It reports false if the store cannot take a posted claim now.
 func (l *Ledger) PrepareOverlap(a *Attempt, b []byte) (_ []byte, ready bool) {
@@ -58,7 +59,12 @@ func (l *Ledger) EndPostedClaim(a *Attempt, revision uint64) (lost bool) {
 }
 
 // AwaitAnswer reports whether the answer that a process has posted is durable. If not, Settle must follow.
-func (l *Ledger) AwaitAnswer(a *Attempt) bool {
+func (l *Ledger) AwaitAnswer(a *Attempt, legs int) bool {
 	a.answerPosted = true
-	return l.poster.Inbox().Await(a.answerTag()) != 0
+	for leg := range legs {
+		if l.poster.Inbox().Await(a.answerTag(leg)) == 0 {
+			return false
+		}
+	}
+	return true
 }

@@ -83,29 +83,55 @@ func (o *overlap) parse(claim string) error {
 	return in.End()
 }
 
-// postAnswer posts the write that Settle would make, and reports whether it did. It leaves to the gateway an answer
-// that is not done or was streamed, and a redirect or a 304, which is stored with more of its request.
+// postAnswer posts the write that Settle would make, and returns how many receipts that needs, or 0 if it has sent nothing.
+// It leaves to the gateway an answer that is not done or was streamed, and a redirect or a 304, which is stored with more of its request.
 // The gateway also decides a transaction whose reads must be checked.
-func (o *overlap) postAnswer(encoded []byte) bool {
+func (o *overlap) postAnswer(encoded []byte) (receipts int) {
 	var decision []byte
 	if o.txn.ID != 0 {
 		encoded, decision, _ = field.CutSuffix(encoded) // This process has just written it.
 	}
 	answer, err := relay.DecodeAnswer(encoded)
 	if err != nil || answer.Status == 0 || answer.Status/100 == 3 || len(encoded) > maxPosted {
-		return false
+		return 0
 	}
 	o.settle(o.version, encoded)
-	posting := kv.Posting{Tag: o.answerTag(), IfApplied: o.gateway, IfNot: o.gateway}
 	if o.txn.ID == 0 {
-		return o.poster.Post(o.next(), o.leader, posting)
+		return int(field.Flags(o.post(0, o.next(), nil, o.leader)))
 	}
 	d, err := parseDecision(o.store, decision)
 	if err != nil || answer.Outcome != relay.Done || len(d.Reads) > 0 {
-		return false
+		return 0
 	}
 	d.Version, d.Writes = o.version, []kv.Write{o.next()}
+	if len(d.Deferred) > 0 {
+		return o.postLegs(o.txn.Legs(o.store, &d))
+	}
 	w, step := o.txn.Deciding(&d)
-	posting.Step = &step
-	return o.poster.Post(w, o.leader, posting)
+	return int(field.Flags(o.post(0, w, &step, o.leader)))
+}
+
+// postLegs sends nothing unless every shard seems to be in reach, since a staged commit keeps its locks until they all answer.
+func (o *overlap) postLegs(legs []kv.Leg) (receipts int) {
+	leaders := make([]kv.Leader, len(legs))
+	for i := range legs {
+		var ready bool
+		if leaders[i], ready = o.poster.Leader(legs[i].Key); !ready {
+			return 0
+		}
+	}
+	for i := range legs {
+		if i == len(legs)-1 {
+			leaders[i] = o.leader
+		}
+		if !o.post(i, legs[i].Write, &legs[i].Step, leaders[i]) {
+			break
+		}
+		receipts = len(legs)
+	}
+	return receipts
+}
+
+func (o *overlap) post(leg int, w kv.Write, step *kv.Step, leader kv.Leader) (sent bool) {
+	return o.poster.Post(w, leader, kv.Posting{Tag: o.answerTag(leg), IfApplied: o.gateway, IfNot: o.gateway, Step: step})
 }

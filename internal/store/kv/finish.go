@@ -53,7 +53,7 @@ type Leg struct {
 	Step Step
 }
 
-// Legs returns the steps of Finish, with the deciding one last, or nil if d is too large to stage.
+// Legs returns the steps of Finish, with the deciding one last, or nil if d cannot be decided so.
 // The transaction has committed if each is answered OK, with a Revision.
 func (t Txn) Legs(s Store, d *Decision) []Leg {
 	home := LikelyOwner(s, t.Slot)
@@ -76,7 +76,7 @@ func (t Txn) Legs(s Store, d *Decision) []Leg {
 	for i := range d.Writes {
 		size += len(d.Writes[i].Value)
 	}
-	if last.Number > 0 && size > maxStagedBytes {
+	if last.Number > 0 && size > maxStagedBytes || len(d.Reads) > 0 || d.Discard {
 		return nil
 	}
 	return append(legs, Leg{d.write(t.Key()), last})
@@ -85,7 +85,7 @@ func (t Txn) Legs(s Store, d *Decision) []Leg {
 // Beside returns the keys whose writes go beside a StepFinish.
 func (s *Step) Beside() []Key { return s.Keys[len(s.Keys)-int(s.Number):] }
 
-// Finish tries to make the deferred writes of d and to commit, all at once. It waits for no lock, and d has no Reads and no Discard.
+// Finish tries to make the deferred writes of d and to commit, all at once. It waits for no lock.
 // If it neither commits nor fails, t is still pending. The caller then makes the missing writes, and calls Commit
 // with the keys of all. Errors are as for Commit.
 func (t Txn) Finish(ctx context.Context, s Store, d *Decision) (committed bool, missing []Rider, _ error) {
@@ -200,13 +200,15 @@ func decideStaged(ctx context.Context, s Store, writes []Lock) error {
 	return cmp.Or(err, decideErr)
 }
 
+// ShareAShard reports whether some writes probably lie on one shard.
+func ShareAShard(s Store, writes []Rider) bool {
+	owner := LikelyOwner(s, writes[0].Key.Slot())
+	return !slices.ContainsFunc(writes, func(r Rider) bool { return LikelyOwner(s, r.Key.Slot()) != owner })
+}
+
 // ApplyAtOnce makes the deferred writes of a transaction that has not begun, if one shard can make them all without
 // waiting, and reports whether it did. They need no locks and no decision then.
 func ApplyAtOnce(ctx context.Context, s Store, by Writer, deferred []Rider) (applied bool, _ error) {
-	owner := LikelyOwner(s, deferred[0].Key.Slot())
-	if slices.ContainsFunc(deferred, func(r Rider) bool { return LikelyOwner(s, r.Key.Slot()) != owner }) {
-		return false, nil
-	}
 	_, applied, err := won(s.Step(ctx, by.write(deferred[0].Key), Step{Kind: StepApply, Riders: deferred}))
 	return applied, err
 }

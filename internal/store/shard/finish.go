@@ -128,12 +128,12 @@ func (b *Batch) decideStaged(l kv.Lock) kv.Fate {
 		return kv.Unheard
 	}
 	key := recordKey(l.Txn.Key())
-	switch d := b.decision(key, b.stored(key)); {
-	case d.stage == committed:
+	switch d := b.decision(key, b.stored(key)); d.stage {
+	case committed:
 		return kv.Apply
-	case d.stage == aborted:
+	case aborted:
 		return kv.Drop
-	case d.stage == staged:
+	case staged:
 		if fate := b.unstage(key, d, l.Fate); fate != kv.Open {
 			return fate
 		}

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/field"
@@ -12,13 +13,13 @@ type Overlapped struct {
 	// Revision is the claim's, and Waited is how long the process waited for it.
 	Revision uint64
 	Waited   time.Duration
-	// Posted says that the process has sent the answer to the store.
-	Posted bool
+	// Posted counts the receipts that must come if the process has sent the answer to the store, and is otherwise 0.
+	Posted int
 }
 
 // Append adds o to an encoded answer.
 func (o Overlapped) Append(answer []byte) []byte {
-	b := field.AppendUints(answer, o.Revision, uint64(o.Waited), field.Flags(o.Posted))
+	b := field.AppendUints(answer, o.Revision, uint64(o.Waited), uint64(o.Posted))
 	return append(b, byte(len(b)-len(answer)))
 }
 
@@ -30,8 +31,7 @@ func (o *Overlapped) cutFrom(b []byte) (answer []byte, _ error) {
 	}
 	start := last - int(b[last])
 	in := field.Read(b[start:last])
-	o.Revision, o.Waited = in.Uint(), time.Duration(in.Uint())
-	in.Flags(&o.Posted)
+	o.Revision, o.Waited, o.Posted = in.Uint(), time.Duration(in.Uint()), in.Int(math.MaxUint8)
 	return b[:start], in.End()
 }
 
