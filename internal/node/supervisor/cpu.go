@@ -1,6 +1,8 @@
 package supervisor
 
 import (
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -32,7 +34,7 @@ func (s *Supervisor) newBudget() *budget.Budget {
 		seen := s.config.Queueing()
 		return budget.Sample{
 			Requests: seen.Requests, Queued: seen.Queued, Held: seen.Waiting > 0, Called: s.called.Swap(false),
-			Idle: ticks.IdleSince(ticksBefore), Own: own - ownBefore, Fleet: s.fleetSize(),
+			Idle: ticks.IdleSince(ticksBefore), Own: own - ownBefore, Fleet: s.fleetSize(), Starting: s.startsAny(),
 		}
 	})
 }
@@ -46,6 +48,12 @@ func (s *Supervisor) fleetSize() (machines int) {
 		}
 	}
 	return machines
+}
+
+func (s *Supervisor) startsAny() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.ContainsFunc(slices.Collect(maps.Values(s.versions)), s.awaitsCut)
 }
 
 // urgent reports whether the machine is behind with a version that requests need now: one that

@@ -175,18 +175,21 @@ func (a alarms) setOnly(processes []*process) bool {
 
 // charge has the budget pay for what the background processes have used since its last call.
 func (s *Supervisor) charge() {
-	var used time.Duration
+	var used, usedIdle time.Duration
 	s.mu.Lock()
 	before := s.charged
 	s.charged = map[*process]time.Duration{}
 	for _, p := range s.background().all {
 		s.charged[p] = p.cpu()
-		if was, known := before[p]; known {
+		if was, known := before[p]; known && p.idle.Load() {
+			usedIdle += s.charged[p] - was
+		} else if known {
 			used += s.charged[p] - was
 		}
 	}
 	s.mu.Unlock()
 	s.budget.Spend(used)
+	s.budget.SpendIdle(usedIdle)
 }
 
 // awaitTurn returns once a process may do some more work, as the throttle would let it.

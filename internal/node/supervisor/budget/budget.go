@@ -27,6 +27,9 @@ const (
 	leastDebt, mostDebt = 500 * time.Microsecond, 100 * time.Millisecond
 	// mostCredit is kept for work that has overslept its rest.
 	mostCredit = 500 * time.Microsecond
+	// No request queues behind work in the idle class, which therefore owes only one part in idleDiscount
+	// of its CPU. It is not free, since a quota counts it.
+	idleDiscount = 2
 	// A machine with under leastIdle left over counts as full.
 	leastIdle = 0.05
 	// Work counts as slowed for slowedHold after it has had to rest on under slowShare of the machine.
@@ -67,12 +70,17 @@ func New(cores, hostCores float64, sample func() Sample) *Budget {
 func (b *Budget) SetUrgent(urgent bool) { b.urgent.Store(urgent) }
 
 // Spend charges the CPU that some work has used.
-func (b *Budget) Spend(cpu time.Duration) {
+func (b *Budget) Spend(cpu time.Duration) { b.spend(cpu, cpu) }
+
+// SpendIdle is Spend for work in the kernel's idle class.
+func (b *Budget) SpendIdle(cpu time.Duration) { b.spend(cpu, cpu/idleDiscount) }
+
+func (b *Budget) spend(cpu, price time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.spent += cpu
 	b.allSpent += cpu
-	b.owed += cpu
+	b.owed += price
 	b.settle()
 }
 

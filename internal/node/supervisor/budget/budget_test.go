@@ -12,9 +12,10 @@ import (
 // machine has one core, and steady traffic that a test may change between phases.
 type machine struct {
 	*Budget
-	rate, busy float64
-	queued     time.Duration
-	held       bool
+	rate, busy     float64
+	queued         time.Duration
+	held           bool
+	starting, idle bool
 
 	mu        sync.Mutex
 	sampledAt time.Time
@@ -30,7 +31,7 @@ func newMachine(busy float64, queued time.Duration) *machine {
 		m.sampledAt, m.worked = time.Now(), 0
 		requests := int(m.rate * elapsed.Seconds())
 		own := time.Duration(m.busy*float64(elapsed)) + worked
-		return Sample{Requests: requests, Queued: time.Duration(requests) * m.queued, Held: m.held, Called: m.busy > 0, Idle: max(1-own.Seconds()/elapsed.Seconds(), 0), Own: own}
+		return Sample{Requests: requests, Queued: time.Duration(requests) * m.queued, Held: m.held, Starting: m.starting, Called: m.busy > 0, Idle: max(1-own.Seconds()/elapsed.Seconds(), 0), Own: own}
 	})
 	for range 60 {
 		time.Sleep(time.Second)
@@ -54,7 +55,11 @@ func (m *machine) work(jobs int, d time.Duration) float64 {
 				m.worked += step
 				total += step
 				m.mu.Unlock()
-				m.Spend(step)
+				if m.idle {
+					m.SpendIdle(step)
+				} else {
+					m.Spend(step)
+				}
 			}
 		})
 	}
@@ -80,6 +85,19 @@ func TestAllWorkSharesATenthOfTheSpareCPUHoweverLongItLasts(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAStartGetsMoreAndTheIdleClassMoreStillUntilRequestsQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(0.7, 20*time.Millisecond)
+		m.starting = true
+		expect(t, "for a start", m.work(1, time.Minute), 0.06)
+		m.idle = true
+		expect(t, "in the idle class", m.work(1, time.Minute), 0.12)
+		m.queued *= 3
+		m.work(1, time.Second)
+		expect(t, "while requests queue", m.work(1, 10*time.Second), 0)
+	})
 }
 
 func TestWorkGivesWayToAQueueUntilThatIsUsual(t *testing.T) {

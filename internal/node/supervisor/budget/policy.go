@@ -9,6 +9,9 @@ const (
 	// A queue grows as one over the CPU that is spare. So work that takes spareShare of that CPU
 	// makes requests queue about that much longer. A full machine still gives leastShare of itself.
 	spareShare, leastShare = 0.1, 0.02
+	// An operator waits for a version's start, so that gets startingShare in place of spareShare.
+	// Nobody waits for an exit, or for the reserve.
+	startingShare = 0.2
 	// Urgent work gets at least urgentShare of the machine, whatever requests feel.
 	urgentShare = 0.25
 	// As the spare part of a machine rises from mostlyIdle to all of it, so does the share.
@@ -44,6 +47,8 @@ type Sample struct {
 	Queued   time.Duration
 	// Held is set if the gateway is holding requests back, and Called if a process has reported calls.
 	Held, Called bool
+	// Starting is set if a version is being fetched or started beside another.
+	Starting bool
 	// Idle is the part of the host's cores that nobody used.
 	Idle float64
 	// Own is the CPU that the node and its processes used, background work included.
@@ -57,6 +62,7 @@ type policy struct {
 	// cores is what the machine was given, and hostCores what it may run on.
 	cores, hostCores float64
 	fleet            int
+	starting         bool
 
 	recent, usual queueing
 	// These are recent means of cores: those that background work uses, those that the node
@@ -83,7 +89,7 @@ func (q *queueing) add(s Sample, kept float64) {
 func (p *policy) observe(s Sample, elapsed, spent time.Duration) {
 	kept := func(over time.Duration) float64 { return math.Exp(-elapsed.Seconds() / over.Seconds()) }
 	follow := func(mean *float64, value float64, over time.Duration) { *mean = value + (*mean-value)*kept(over) }
-	p.fleet = s.Fleet
+	p.fleet, p.starting = s.Fleet, s.Starting
 	p.recent.add(s, kept(recentTime))
 	p.usual.add(s, kept(usualTime))
 	working := spent.Seconds() / elapsed.Seconds()
@@ -144,7 +150,11 @@ func (p *policy) share(urgent bool) float64 {
 	// The balancer takes calls away from a machine that has more to do than its peers. The work
 	// gets the CPU that this frees, so the last machines of a rollout use the room of all the others.
 	freed := max(p.spare()-max(p.usualSpare, ampleSpare), 0)
-	share := calm * max(spareShare*p.spare()+freed, leastShare)
+	part := spareShare
+	if p.starting {
+		part = startingShare
+	}
+	share := calm * max(part*p.spare()+freed, leastShare)
 	// Where most of the CPU is idle, queueing has some other cause, which the new version may cure.
 	share = max(share, (p.spare()-mostlyIdle)/(1-mostlyIdle))
 	if urgent {
