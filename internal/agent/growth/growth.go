@@ -94,7 +94,8 @@ func (c *creep) lasts(rise int64, collections uint64) bool {
 // Check takes a reading, given the process's status, and reports whether Annotate has news.
 func (m *Meter) Check(status control.ProcessStatus) (changed bool) {
 	// The memory of a module that starts or stops is not known, and is garbage afterwards.
-	if len(status.Busy) > 0 || !slices.Equal(status.Running, m.running) {
+	unmeasured := slices.ContainsFunc(status.Running, func(s control.ModuleStatus) bool { return s.Unmeasured })
+	if len(status.Busy) > 0 || unmeasured || !slices.Equal(status.Running, m.running) {
 		m.running, m.checks = status.Running, 0
 		return m.report.Swap(nil) != nil
 	}

@@ -3,8 +3,8 @@
 // Each module that holds memory has one goroutine, which takes it through its
 // life: open, serve, drain, close, free. All state is under one lock, and
 // reconcile decides after every change what may start. A module whose size is not
-// known opens alone, since it is measured by the growth of the whole heap. A
-// stopping module holds up no other: it is reported as busy until its memory is
+// known opens alone, since it is measured by the growth of the whole heap, unless
+// the planner asks only what all the modules hold together. A stopping module holds up no other: it is reported as busy until its memory is
 // free, and the planner counts that memory.
 package host
 
@@ -70,6 +70,10 @@ type Host struct {
 	// nobody can tell which pages the next will use.
 	heap  int64
 	holes bool
+	// together is the slot's Together. Weighed is what the modules hold, or 0, and emptyHeap what the process held without any.
+	together  bool
+	weighed   int64
+	emptyHeap func() int64
 	// gentle is done once the process may be serving.
 	gentle context.Context
 	hurry  context.CancelFunc
@@ -104,9 +108,10 @@ type module struct {
 	dismiss context.CancelFunc
 	ending  context.Context
 	// size is 0 until it is measured or told.
-	size      int64
-	measuring bool
-	startTime time.Duration
+	size int64
+	// measuring is set while it opens alone, and together if it opened beside others with no size.
+	measuring, together bool
+	startTime           time.Duration
 
 	// down is set if the version goes on without the module, until that opens.
 	down bool
@@ -128,6 +133,7 @@ func New(config Config) *Host {
 	}
 	n := len(config.Modules)
 	h := &Host{config: config, serving: make([]atomic.Pointer[Replica], n), held: make([]atomic.Bool, n), modules: make([]module, n)}
+	h.emptyHeap = sync.OnceValue(func() int64 { return liveHeap(1) })
 	h.gentle, h.hurry = context.WithCancel(context.Background())
 	return h
 }
@@ -153,7 +159,7 @@ func (h *Host) Want(slot control.Slot, gentle bool) {
 		h.hurry()
 	}
 	h.change(func() {
-		h.order, h.heap = nil, slot.Heap
+		h.order, h.heap, h.together = nil, slot.Heap, slot.Together
 		for i, index := range slot.Modules {
 			if index < 0 || index >= len(h.modules) {
 				continue
@@ -166,7 +172,7 @@ func (h *Host) Want(slot control.Slot, gentle bool) {
 		for index := range h.modules {
 			m := &h.modules[index]
 			m.wanted = slices.Contains(h.order, index)
-			if !m.wanted {
+			if !m.wanted || m.unmeasured() && !h.together {
 				h.dismiss(index)
 			}
 		}
@@ -207,9 +213,10 @@ func (h *Host) Stop() {
 func (h *Host) Status() (status control.ProcessStatus) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	status.Heap = h.weighed
 	for index, m := range h.modules {
 		name := h.config.Modules[index].Name
-		listed := control.ModuleStatus{Module: index, Memory: m.size, StartTime: m.startTime}
+		listed := control.ModuleStatus{Module: index, Memory: m.size, StartTime: m.startTime, Unmeasured: m.unmeasured()}
 		switch {
 		case m.down:
 			listed.Down = fmt.Sprintf("module %s does not open: %v", name, m.problem)
@@ -248,7 +255,7 @@ func (h *Host) reconcile() {
 	for _, index := range h.order {
 		switch m := &h.modules[index]; {
 		case m.phase != absent || m.resting != nil || h.asleep && !h.resumes(index):
-		case m.size > 0 || m.down:
+		case m.size > 0 || m.down || h.together:
 			h.start(index)
 		case unmeasured < 0:
 			unmeasured = index
@@ -263,10 +270,13 @@ func (h *Host) reconcile() {
 func (h *Host) start(index int) {
 	m := &h.modules[index]
 	wanted, dismiss := context.WithCancel(context.Background())
-	m.phase, m.dismiss = opening, dismiss
-	measure := m.measuring
+	m.phase, m.dismiss, m.together = opening, dismiss, h.together && !m.measuring
+	measure, together := m.measuring, m.together
 	h.lives.Go(func() {
 		defer dismiss()
+		if together {
+			h.emptyHeap()
+		}
 		err := h.live(wanted, index, measure)
 		if !h.freesTogether() {
 			debug.FreeOSMemory()
@@ -282,7 +292,7 @@ func (h *Host) start(index int) {
 	})
 }
 
-// prepare touches the room for garbage once a version that awaits its cut has all
+// prepare weighs the heap, and touches the room for garbage once a version that awaits its cut has all
 // its modules. Modules come in several groups, each of which moves that room, so it
 // waits until the last seems to be over, and gives up if another begins.
 func (h *Host) prepare() {
@@ -292,12 +302,12 @@ func (h *Host) prepare() {
 	switch {
 	case !whole && h.stopTouching != nil:
 		h.stopTouching()
-		h.stopTouching = nil
+		h.stopTouching, h.weighed = nil, 0
 	case whole && h.stopTouching == nil:
 		var ctx context.Context
 		ctx, h.stopTouching = context.WithCancel(h.gentle)
 		h.lives.Go(func() {
-			if sleep.For(ctx, settleTime) {
+			if h.weigh(ctx); sleep.For(ctx, settleTime) {
 				garbage.Touch(ctx)
 			}
 		})

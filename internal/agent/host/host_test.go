@@ -189,10 +189,10 @@ func TestMovesLeakNothing(t *testing.T) {
 		for move := range 1000 {
 			h.Want(sized(move%3), false)
 			if expect(t, h, []int{move % 3}, nil); move == 100 {
-				before = liveHeap()
+				before = liveHeap(exactReadings)
 			}
 		}
-		if grown := liveHeap() - before; grown > 64<<10 {
+		if grown := liveHeap(exactReadings) - before; grown > 64<<10 {
 			t.Errorf("the heap grew by %d bytes", grown)
 		}
 	})

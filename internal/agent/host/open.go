@@ -20,7 +20,7 @@ type cost struct {
 func (h *Host) open(measure bool, open func() error) (c cost, err error) {
 	var before int64
 	if measure {
-		before = liveHeap()
+		before = liveHeap(exactReadings)
 	}
 	began := time.Now()
 	if h.config.OwnsProcess && h.gentle.Err() != nil {
@@ -33,7 +33,7 @@ func (h *Host) open(measure bool, open func() error) (c cost, err error) {
 	}
 	c.time = time.Since(began)
 	if measure && err == nil {
-		c.memory = max(liveHeap()-before, 1)
+		c.memory = max(liveHeap(exactReadings)-before, 1)
 	}
 	return c, err
 }
@@ -50,13 +50,15 @@ func runAside(open func() error) (err error) {
 	return err
 }
 
-// liveHeap returns the least of a few readings. The first collection only ages
-// sync.Pools, and each may catch requests in flight.
-func liveHeap() int64 {
+// An exact size takes a few readings. The first collection only ages sync.Pools, and each may catch requests in flight.
+const exactReadings = 3
+
+// liveHeap returns the least of some readings.
+func liveHeap(readings int) int64 {
 	least := int64(math.MaxInt64)
 	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(sample) // the first call builds tables that stay on the heap
-	for range 3 {
+	for range readings {
 		runtime.GC()
 		metrics.Read(sample)
 		least = min(least, int64(sample[0].Value.Uint64()))

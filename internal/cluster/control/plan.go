@@ -52,6 +52,9 @@ type Slot struct {
 	// Heap, if set, is what Modules are likely to hold in all, going by the last version
 	// for those that this one has not measured.
 	Heap int64 `json:",omitempty"`
+	// Together has the modules without a size start all at once too. The process reports them as Unmeasured,
+	// and their Heap. If this is unset while one still has no size, that one is started again and measured.
+	Together bool `json:",omitempty"`
 }
 
 // Without returns the slot without the unwanted modules, and leaves s as it is.

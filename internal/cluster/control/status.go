@@ -137,6 +137,8 @@ type ProcessStatus struct {
 	Running []ModuleStatus
 	// Busy lists the modules that hold memory while they start or stop.
 	Busy []int
+	// Heap is what the Running modules hold in all. It is found only if some are Unmeasured, once all have started.
+	Heap int64 `cbor:",omitempty"`
 	// Problem says why a module did not start, a check failed or it crashed.
 	Problem string
 	// Connected is set when the process can reach every module.
@@ -215,6 +217,8 @@ type ModuleStatus struct {
 	// Memory is its live heap in bytes, when it started.
 	Memory    int64
 	StartTime time.Duration
+	// Unmeasured is set in place of Memory if it started beside others, and has yet to be told its size.
+	Unmeasured bool `cbor:",omitempty"`
 	// Down, if set, says why the module has not opened. A rollback has gone on without it.
 	Down string `cbor:",omitempty"`
 	// Grown is the part of the process's Grown that was traced to the module.

@@ -163,6 +163,7 @@ func (p *Planner) readProcesses(m *machine, processes []control.ProcessStatus) (
 	m.processes, m.Running, m.Occupied, m.runningAside = processes, layout.Set{}, layout.Set{}, layout.Set{}
 	var inPlace layout.Set
 	for i := range processes {
+		var runs layout.Set
 		own := strings.HasPrefix(processes[i].Slot, ownSlot)
 		occupy := func(module int) (placed bool) {
 			m.Occupied.Add(module)
@@ -181,10 +182,13 @@ func (p *Planner) readProcesses(m *machine, processes []control.ProcessStatus) (
 				m.runningAside.Add(running.Module)
 			}
 			p.growth.seen[running.Module] = max(p.growth.seen[running.Module], min(running.Grown, unlimited))
-			if p.measure(running.Module, running.Memory) {
+			if runs.Add(running.Module); !running.Unmeasured && p.measure(running.Module, running.Memory) {
 				p.rules.Modules[running.Module].Start = running.StartTime.Seconds()
 				resized, p.probedAt = true, p.now
 			}
+		}
+		if p.checkHeap(m, &processes[i], runs) {
+			resized, p.probedAt = true, p.now
 		}
 		for _, busy := range processes[i].Busy {
 			if busy >= 0 && busy < len(p.rules.Modules) {

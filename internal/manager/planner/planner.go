@@ -5,6 +5,7 @@
 //
 //	fleet.go   reads the machines and what they run
 //	failures.go tries elsewhere a module that one machine cannot start
+//	trust.go   starts modules together, if their heap shows that their sizes are as before
 //	probe.go   measures modules of unknown size, each on an empty machine
 //	speeds.go  compares what each machine did with the CPU that it took
 //	place.go   makes the first layout, and repairs one that has become illegal

@@ -34,6 +34,9 @@ func (p *Planner) probe() {
 	if p.problem != nil {
 		return
 	}
+	if p.trusting {
+		p.startOnTrust()
+	}
 	copies := make([]int, len(p.rules.Modules))
 	var allowed layout.Set
 	p.sound = make([]bool, len(p.rules.Classes))
@@ -56,7 +59,8 @@ func (p *Planner) probe() {
 	patient := p.patient()
 	var started []*machine
 	for _, m := range p.members {
-		if !m.Want.And(p.unsized).Empty() {
+		// One that is closing a module of unknown size has unknown room.
+		if !m.Want.Or(m.Occupied).And(p.unsized).Empty() {
 			continue
 		}
 		if own := p.nextInPlace(m, copies); own >= 0 {

@@ -19,6 +19,8 @@ type sizes struct {
 	// measured is 0 for a module not yet measured, and hints is the same from the last version.
 	measured, hints []int64
 	doubt           int64
+	// trusting is set while modules without a size are taken to hold their hints, and start together.
+	trusting bool
 }
 
 // measure takes in a replica's size, and reports whether the module's has changed.

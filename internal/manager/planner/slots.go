@@ -16,7 +16,9 @@ const mainSlot, ownSlot = "main", "only-"
 // slotSource is all that a machine's slots depend on, besides the list of shapes.
 type slotSource struct {
 	held, serving, doubled layout.Set
-	class                  int
+	// trusted holds the modules that are to start without a size, and without being measured.
+	trusted layout.Set
+	class   int
 }
 
 // processes splits a machine's modules by process, the main one first.
@@ -43,8 +45,13 @@ func (p *Planner) publish() (control.Plan, bool) {
 		}
 	}
 	for _, m := range p.all {
-		serving := cmp.Or(m.lastOf(stranded), m.Serving)
-		if source := (slotSource{m.Held.Minus(m.withheld), serving, m.doubled.And(m.Held), routingClass(m)}); renumbered || source != m.published {
+		source := slotSource{
+			held: m.Held.Minus(m.withheld), serving: cmp.Or(m.lastOf(stranded), m.Serving), doubled: m.doubled.And(m.Held), class: routingClass(m),
+		}
+		if p.trusting {
+			source.trusted = m.Held.And(p.unsized)
+		}
+		if renumbered || source != m.published {
 			edit()
 			if m.published = source; source.held.Empty() {
 				delete(next.Slots, m.Name)
@@ -66,7 +73,7 @@ func (p *Planner) publish() (control.Plan, bool) {
 
 func (p *Planner) slots(source slotSource) (slots []control.Slot) {
 	add := func(name string, modules, routed layout.Set) {
-		slot := control.Slot{Name: name, Modules: modules.List(), Shape: control.NoShape}
+		slot := control.Slot{Name: name, Modules: modules.List(), Shape: control.NoShape, Together: !modules.And(source.trusted).Empty()}
 		if routed = routed.And(source.serving); !routed.Empty() {
 			if shape, ok := p.routing.index[p.shapeOf(source.class, source.serving, routed.List()[0])]; ok {
 				slot.Shape = shape

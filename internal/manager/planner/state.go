@@ -170,7 +170,7 @@ func (p *Planner) load(s *State) {
 		}
 	}
 	p.setDoubt(max(s.Doubt, rounding))
-	p.earlier = map[string]layout.Set{}
+	p.earlier, p.trusting = map[string]layout.Set{}, p.mayTrust()
 	for _, kind := range slices.Concat(s.Kinds, s.Inherited) {
 		var modules layout.Set
 		for _, old := range kind.Modules {

@@ -3,10 +3,14 @@ package supervisor
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/placewell/placewell/internal/cluster/control"
 )
 
 // A host is short of memory when under one part in leastAvailable is available. Earlyoom acts from there by default.
@@ -79,6 +83,44 @@ func (s *Supervisor) guardMemory() {
 			}
 		}
 	}
+}
+
+// guardTrust kills the processes of a version whose modules start together, on the last version's sizes, once they hold
+// clearly more than a version may. The planner then measures the modules one at a time. Memory outside
+// Go's heap is in no size, so a version may also hold as much as another does.
+func (s *Supervisor) guardTrust() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, v := range s.versions {
+		if !s.awaitsCut(v) || !slices.ContainsFunc(v.orders.Slots, func(slot control.Slot) bool { return slot.Together }) {
+			continue
+		}
+		most := s.memoryLimit()
+		for _, other := range s.versions {
+			if other != v {
+				most = max(most, other.resident())
+			}
+		}
+		if v.resident() <= most+most/16 {
+			continue
+		}
+		for _, sl := range v.slots {
+			if sl.process != nil && !sl.process.killedByNode.Load() {
+				slog.Warn("killing a process whose modules hold more than in the last version", "version", v.number.Load(), "slot", sl.name)
+				sl.process.kill()
+			}
+		}
+	}
+}
+
+// resident returns the bytes that the version's processes hold. The caller holds mu.
+func (v *version) resident() (bytes int64) {
+	for _, sl := range v.slots {
+		for _, p := range sl.processes() {
+			bytes += privateMemory(p.statm)
+		}
+	}
+	return bytes
 }
 
 // kill ends the process at once.

@@ -48,6 +48,25 @@ func TestTheKernelCountsItsKills(t *testing.T) {
 	}
 }
 
+func TestModulesThatStartTogetherAreKilledOnceTheyHoldMoreThanAVersionMay(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.change(func() { f.config.Machine.ModuleMemory = hoard/2 - minMemoryHeadroom })
+	blue, green := f.version(1, control.Alone, 1), f.version(2, control.Starting, hoarder, spinner)
+	f.order(blue, green)
+	if measured := f.await(2, running(1)); measured.Crashes > 0 {
+		t.Errorf("a module was killed while it was being measured: %+v", measured)
+	}
+	green.Slots = []control.Slot{{Name: "main", Modules: []int{hoarder, spinner}, Together: true}}
+	f.order(blue, green)
+	if killed := f.await(2, func(p control.ProcessStatus) bool { return p.Crashes > 0 }); killed.Exits+killed.OutsideKills > 0 {
+		t.Errorf("the planner would not take it for a lack of memory: %+v", killed)
+	}
+	if after := f.await(1, running(1)); after.Crashes > 0 {
+		t.Errorf("blue was killed too: %+v", after)
+	}
+}
+
 func TestAStartingVersionIsKilledWhenTheHostsMemoryRunsOut(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)

@@ -125,6 +125,7 @@ func (s *Supervisor) throttle() {
 		}
 		if len(stopped) == 0 {
 			ran = now
+			s.guardTrust()
 		}
 		wait := watchEvery
 		if len(b.stoppable) > 0 {

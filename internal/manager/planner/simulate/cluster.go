@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
+	library "github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager/planner"
 	"github.com/placewell/placewell/internal/trial/workload"
@@ -100,6 +101,8 @@ type Machine struct {
 
 type replica struct {
 	slot string
+	// unmeasured is set if it started beside others, and has not been told its size.
+	unmeasured bool
 	// It runs from readyAt until it is stopped, and holds memory until goneAt.
 	readyAt, goneAt, routedAt clock.Time
 }
@@ -129,7 +132,7 @@ func (c *Cluster) AddMachine() *Machine {
 
 // Deploy replaces the version with the next, of the program w.
 func (c *Cluster) Deploy(w *workload.Workload, inherited *planner.State) {
-	release := &control.Release{Version: 1}
+	release := &control.Release{Version: 1, Program: control.Program{Release: library.Current}}
 	if c.Release != nil {
 		release.Version = c.Release.Version + 1
 	}
@@ -239,13 +242,15 @@ func (c *Cluster) violate(format string, args ...any) {
 func (c *Cluster) obey(m *Machine) {
 	ordered := make([]bool, len(m.replicas))
 	for _, slot := range c.Plan.Slots[m.Name] {
-		for _, module := range slot.Modules {
-			ordered[module] = true
+		for i, module := range slot.Modules {
 			if spec := c.Workload.Modules[module]; m.replicas[module] == nil {
 				m.startCPU += spec.MemoryMiB * c.Touch
 				touched := workload.Seconds(m.startCPU / m.startCores())
-				m.replicas[module] = &replica{slot: slot.Name, readyAt: c.Now.Add(touched + workload.Millis(spec.StartMS))}
+				m.replicas[module] = &replica{slot: slot.Name, unmeasured: slot.Together, readyAt: c.Now.Add(touched + workload.Millis(spec.StartMS))}
 			}
+			r := m.replicas[module]
+			r.unmeasured = r.unmeasured && slot.Sizes[i] == 0
+			ordered[module] = slot.Together || !r.unmeasured
 		}
 	}
 	m.Processes = nil
@@ -274,7 +279,13 @@ func (c *Cluster) obey(m *Machine) {
 		} else {
 			process.Running = append(process.Running, control.ModuleStatus{
 				Module: module, Memory: bytes(spec.MemoryMiB) + c.Overcount, StartTime: workload.Millis(spec.StartMS), Grown: c.Grown[module],
+				Unmeasured: r.unmeasured,
 			})
+		}
+	}
+	for i := range m.Processes {
+		if process := &m.Processes[i]; len(process.Busy) == 0 {
+			process.Heap = max(process.Held(), 1)
 		}
 	}
 }
@@ -300,11 +311,12 @@ func (c *Cluster) check() {
 	copies, served := make([]int, len(declared)), make([]bool, len(declared))
 	for _, m := range c.Machines {
 		var held, memory int64
+		var unmeasured bool
 		for module, r := range m.replicas {
 			if r == nil {
 				continue
 			}
-			held++
+			held, unmeasured = held+1, unmeasured || r.unmeasured
 			memory += bytes(c.Workload.Modules[module].MemoryMiB)
 			if !m.Down {
 				copies[module]++
@@ -313,7 +325,8 @@ func (c *Cluster) check() {
 				c.violate("%s runs %s without its label", m.Name, declared[module].Name)
 			}
 		}
-		if memory > m.ModuleMemory && held > 1 && len(c.Machines) > 1 {
+		// A node ends a process whose modules start together and hold far too much.
+		if memory > m.ModuleMemory && held > 1 && len(c.Machines) > 1 && (c.ReadyAt != 0 || !unmeasured) {
 			c.violate("%s holds %d MiB", m.Name, memory>>20)
 		}
 		for _, slot := range c.Plan.Slots[m.Name] {
