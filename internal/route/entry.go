@@ -20,19 +20,29 @@ type keyedEntry struct {
 	seen [2048]atomic.Uint64
 }
 
-// keyedEntries returns the entries by route. One is nil unless every owner runs the route's module too. The planner's model has the same rule.
+// keyedEntries returns the entries by route, with nil for a route that does not enter at its KeyModule.
 func keyedEntries(program *control.Program, routes *control.Routes) []*keyedEntry {
 	entries := make([]*keyedEntry, len(program.Routes))
 	for i, route := range program.Routes {
-		module := program.KeyModule(i)
-		lacksRoute := func(s control.Shape) bool {
-			return slices.Contains(s.Modules, module) && !slices.Contains(s.Modules, route.Module)
-		}
-		if module >= 0 && !slices.ContainsFunc(routes.Shapes, lacksRoute) {
+		if module, ok := EntersAt(program, routes, i); ok && route.KeyModule != "" {
 			entries[i] = &keyedEntry{module: module}
 		}
 	}
 	return entries
+}
+
+// EntersAt returns the module at whose owners a route's requests should enter. There is none unless the
+// route names a key, and every owner runs the route's module too. The planner's model has the same rule.
+func EntersAt(program *control.Program, routes *control.Routes, route int) (module int, ok bool) {
+	r := program.Routes[route]
+	if r.KeyModule == "" {
+		return r.Module, r.KeyParam != ""
+	}
+	module = program.KeyModule(route)
+	lacksRoute := func(s control.Shape) bool {
+		return slices.Contains(s.Modules, module) && !slices.Contains(s.Modules, r.Module)
+	}
+	return module, module >= 0 && !slices.ContainsFunc(routes.Shapes, lacksRoute)
 }
 
 // hasKeyModule reports whether the target is a request whose key is another module's.
@@ -49,7 +59,7 @@ func (r *Router) entrance(t *table, target Target, tried []*link) *link {
 	if e == nil {
 		return nil
 	}
-	holders, hash := t.holders[e.module].links, keyHash(e.module, target.Key)
+	holders, hash := t.holders[e.module].links, r.keyHash(e.module, target.Key)
 	nearest := leastLoaded(holders, target.Route, tried)
 	if nearest == nil || nearest.sameMachine && rand.Float32() >= t.steering.Load().Shed {
 		return nearest

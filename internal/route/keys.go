@@ -6,8 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/placewell/placewell/internal/base/clock"
 )
 
@@ -23,9 +21,6 @@ const (
 	// heatNoise is a count that a cold key can reach by chance.
 	heatNoise = 4
 )
-
-// keyHash includes the module, so that one hot key does not fall on one machine twice.
-func keyHash(module int, key string) uint64 { return mix(xxhash.Sum64String(key) + uint64(module)) }
 
 // owners appends to into the usable peers that own a key, best first. Ownership
 // is by rendezvous hashing, so callers agree without talking, and a replica that
@@ -56,11 +51,11 @@ func (r *Router) owners(t *table, module int, hash uint64, tried, into []*link) 
 func ranked(holders []*link, weights ownerWeights, hash uint64, want int, tried, into []*link) []*link {
 	var scores [maxOwners + 1]float64
 	for _, l := range holders {
-		draw := l.draw(hash)
+		draw := drawFor(l.rank, hash)
 		if len(into) == want && !weights.mayBeat(draw, scores[want-1]) {
 			continue
 		}
-		score := weights.claim(l, draw)
+		score := weights.claim(l.peer.Machine, draw)
 		at := len(into)
 		for at > 0 && scores[at-1] < score {
 			at--
@@ -95,8 +90,8 @@ func newOwnerWeights(byMachine map[string]float32) *ownerWeights {
 	return w
 }
 
-// draw returns the link's random number for a key's hash, between 0 and 1.
-func (l *link) draw(hash uint64) float64 { return (float64(mix(hash^l.rank)>>11) + 0.5) / (1 << 53) }
+// drawFor returns the random number that a machine of that rank has for a key's hash, between 0 and 1.
+func drawFor(rank, hash uint64) float64 { return (float64(mix(hash^rank)>>11) + 0.5) / (1 << 53) }
 
 // mayBeat is false if no weight would give a draw a higher claim than score, since -log(x) is at least 1 - x.
 // That rules out nearly all of a large fleet's owners without a lookup or a logarithm.
@@ -104,13 +99,13 @@ func (w ownerWeights) mayBeat(draw, score float64) bool {
 	return float64(w.heaviest) >= score*(1-draw)
 }
 
-// claim is a link's score for its draw, as weighted rendezvous hashing has it.
-// With equal weights it ranks links as their draws do.
-func (w ownerWeights) claim(l *link, draw float64) float64 {
+// claim is a machine's score for its draw, as weighted rendezvous hashing has it.
+// With equal weights it ranks machines as their draws do.
+func (w ownerWeights) claim(machine string, draw float64) float64 {
 	if len(w.byMachine) == 0 {
 		return draw
 	}
-	weight, listed := w.byMachine[l.peer.Machine]
+	weight, listed := w.byMachine[machine]
 	if !listed || w.hot && weight > minOwnerWeight {
 		weight = 1
 	}

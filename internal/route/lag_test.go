@@ -93,7 +93,7 @@ func TestAKeyWhoseOwnersAllLagUsesFourOfThem(t *testing.T) {
 	for _, l := range r.table.Load().holders[2].links {
 		go func() { _, _ = l.conn.Load().Call(t.Context(), 1, nil, nil) }() // it only has to wait
 	}
-	eventually(t, "the key has four owners", func() bool { return len(r.owners(r.table.Load(), 2, keyHash(2, "k"), nil, nil)) == 4 })
+	eventually(t, "the key has four owners", func() bool { return len(r.owners(r.table.Load(), 2, r.keyHash(2, "k"), nil, nil)) == 4 })
 }
 
 func TestAnOwnerThatWaitsForTheStoreKeepsItsKeys(t *testing.T) {

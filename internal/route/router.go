@@ -203,18 +203,6 @@ func (r *Router) Silent() []string {
 	return slices.Compact(machines)
 }
 
-// Owns reports whether a call to a keyed module may stay in this process.
-func (r *Router) Owns(module int, key string) bool {
-	var buffer [maxOwners]*link
-	hash := keyHash(module, key)
-	owners := r.owners(r.table.Load(), module, hash, nil, buffer[:0])
-	owns := slices.ContainsFunc(owners, func(l *link) bool { return l.peer.Incarnation == r.config.Self })
-	if owns {
-		r.keyFrequency[module].count(hash)
-	}
-	return owns
-}
-
 // Do calls send with a connection to a process that should take the call. For as
 // long as send returns a refusal it tries others, and then waits for better routes:
 // a little, or until ctx ends if the module is awaited. It never calls send again after any other result.

@@ -91,7 +91,7 @@ func (r *Router) pick(target Target, tried []*link) *link {
 		}
 	} else if target.Keyed {
 		var buffer [maxOwners]*link
-		hash := keyHash(target.Module, target.Key)
+		hash := r.keyHash(target.Module, target.Key)
 		if len(tried) == 0 {
 			r.keyFrequency[target.Module].count(hash)
 		}
