@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -84,7 +83,7 @@ func (p *Planner) zoneLoss() *ZoneLoss {
 		losses = append(losses, p.lossOf(zone, now))
 	}
 	worst := slices.MaxFunc(losses, func(a, b ZoneLoss) int { return cmp.Or(a.gravity()-b.gravity(), cmp.Compare(a.CPU, b.CPU)) })
-	worst.MachinesNeeded = p.machinesNeeded(worst, now.cores, len(zones))
+	worst.MachinesNeeded = p.machinesNeeded(worst, now.cores, slices.Sorted(maps.Keys(zones)))
 	return &worst
 }
 
@@ -161,17 +160,4 @@ func (p *Planner) rulesWithout(zone string) layout.Rules {
 		}
 	}
 	return rules
-}
-
-// machinesNeeded returns the size of the smallest even fleet whose other zones have the CPU and the memory for the program.
-func (p *Planner) machinesNeeded(worst ZoneLoss, used float64, zones int) int {
-	members := float64(len(p.members))
-	var power float64
-	for _, m := range p.members {
-		power += cores(m.info)
-	}
-	left := members - float64(zoneSizes(p.members)[worst.Zone])
-	forCPU := max(worst.CPU*left, used/power*members) * (1 + p.rules.Slack()) / wantedCPU
-	forMemory := float64(p.rules.Memory(p.rules.Everything())) / float64(p.rules.Capacity()) * members
-	return zones * int(math.Ceil(max(forCPU, forMemory, 1)/float64(zones-1)))
 }

@@ -88,6 +88,8 @@ func (p *Planner) zoneIsLost() bool {
 type outage struct {
 	// resizedAt is when machines last came or went during it. lastedTo is when a zone was last lost, or had work withheld.
 	resizedAt, lastedTo clock.Time
+	// least is the smallest fleet that has room for the modules after the next.
+	least leastFleet
 }
 
 func (p *Planner) watchZones(resized bool) {
