@@ -94,6 +94,7 @@ evidence is missing; 3 the generator fell behind.`,
 	f.StringArrayVar(&h.NodeFlags, "node-flag", nil, "one more `argument` for each node (repeatable)")
 	f.BoolVar(&h.Strict, "strict", true, "trace every failure to a struck machine, as \"trial --strict\" does")
 	f.BoolVar(&h.Probe, "probe", false, "race and replay a sample of keys")
+	f.StringSliceVar(&h.Via, "via", nil, "send the traffic through the load balancers at these `URLs`")
 	profileFlags(f, &h.Profile)
 	f.StringVar(&h.FromBackup, "from-backup", "", "start with the store that this backup `file` on the first host holds")
 	f.StringVar(&h.BackupTo, "backup-to", "", "keep a continuous backup at this empty `target`, and report its greatest age")

@@ -32,9 +32,11 @@ type Local struct {
 	PostgresNoFailover bool
 	// FromBackup, if set, is a backup of a store, which is restored before the first deploy.
 	FromBackup string
-	// ManagerFlags go to every manager.
-	ManagerFlags []string
-	Profile      operator.Profile
+	// ManagerFlags go to every manager, and NodeFlags to every node.
+	ManagerFlags, NodeFlags []string
+	// Proxy, if set, starts a load balancer once the first build serves, and returns its URL. All requests then go through it.
+	Proxy   func(*local.Cluster) (string, error)
+	Profile operator.Profile
 	// Dir takes the binaries, the cluster's files and the execution logs.
 	Dir string
 	// History, if set, is the path of the history file.
@@ -60,8 +62,8 @@ func (l *Local) auditDir() string {
 
 func (l *Local) options(w *workload.Workload) local.Options {
 	return local.Options{
-		ManagerFlags: l.ManagerFlags,
-		Binary:       filepath.Join(l.binaries(), program.Command), Dir: filepath.Dir(l.Logs()),
+		ManagerFlags: l.ManagerFlags, NodeFlags: l.NodeFlags,
+		Binary: filepath.Join(l.binaries(), program.Command), Dir: filepath.Dir(l.Logs()),
 		Managers: l.Managers, Shards: l.Shards, Machines: l.Machines, Postgres: l.Postgres, PostgresNoFailover: l.PostgresNoFailover,
 		Zones: fault.ZonesFor(w, l.Zones), Cores: w.Machine.Cores, ModuleMemoryMiB: w.Machine.ModuleMemoryMiB,
 	}
@@ -115,6 +117,14 @@ func (l *Local) start(ctx context.Context) (_ *stage, err error) {
 	}
 	s.operator = &operator.Operator{Run: s.cluster.Run, Binaries: l.binaries(), Say: s.say, Profile: l.Profile}
 	s.client, s.timeline.FirstVersion, err = deployFirst(ctx, s.console, s.operator, w, l.Machines, s.cluster.Gateways())
+	if err != nil || l.Proxy == nil {
+		return s, err
+	}
+	url, err := l.Proxy(s.cluster)
+	if err == nil {
+		s.client.Close()
+		s.client, err = load.NewClient([]string{url})
+	}
 	return s, err
 }
 

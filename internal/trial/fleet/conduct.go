@@ -118,7 +118,7 @@ func (c *conductor) run(ctx context.Context) (*report.Report, error) {
 	}
 	return (&trial.Conductor{
 		Settings: c.settings, Binaries: binaries(c.Bundle), Credential: c.site.cluster.Credential(), Fleet: c,
-		Listener: l, Hosts: c.ClientHosts, Hoppers: 1,
+		Listener: l, Hosts: c.ClientHosts, Hoppers: 1, Via: c.Via,
 		Profile: c.Profile, Probe: c.Probe, Dir: filepath.Join(c.dir(), "evidence"), Out: c.Console,
 	}).Run(ctx)
 }

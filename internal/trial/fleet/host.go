@@ -38,6 +38,8 @@ type Host struct {
 	// store is filled, and BackupTo, the target of a continuous backup.
 	Profile              operator.Profile
 	FromBackup, BackupTo string
+	// Via is as in trial.Conductor.
+	Via []string
 	// Within is the longest that the run may take.
 	Within time.Duration
 

@@ -177,13 +177,13 @@ func (c *Cluster) layOut(o Options) {
 			m.Gateway = "http://" + o.FirstGateway
 			m.AddFlags("--http", o.FirstGateway)
 		}
-		m.AddFlags(o.NodeFlags...)
 		if o.Cores > 0 {
 			m.AddFlags("--cores", strconv.Itoa(o.Cores))
 		}
 		if o.ModuleMemoryMiB > 0 {
 			m.AddFlags("--module-memory-mib", strconv.FormatFloat(o.ModuleMemoryMiB, 'f', -1, 64))
 		}
+		m.AddFlags(o.NodeFlags...)
 		m.PutInZone(i, o.Zones)
 		c.Machines = append(c.Machines, m)
 	}
