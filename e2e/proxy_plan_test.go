@@ -60,6 +60,6 @@ func TestHAProxyIsKeptToThePlan(t *testing.T) {
 	await("the route goes only to the machines that run it", true, true, false, true)
 	c.ok("drain", machines[1].Name)
 	c.ok("drain", "late")
-	await("the route goes to every gateway, since only one machine runs it", true, true, true, true)
+	await("the route goes to the one machine that runs it", true, false, false, false)
 	finish()
 }

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/fleet"
+	"github.com/placewell/placewell/internal/route"
 )
 
 func (r *leaderState) listGateways(context.Context, struct{}) (*admin.Gateways, error) {
@@ -18,9 +20,23 @@ func (r *leaderState) listGateways(context.Context, struct{}) (*admin.Gateways, 
 
 // publishGateways works out what load balancers are told of the serving version's plan.
 func (d *dispatcher) publishGateways(program *control.Program, plan control.Plan, nodes []fleet.Node) {
-	gateways := new(admin.Gateways)
-	for _, route := range program.Routes {
-		gateways.Routes = append(gateways.Routes, route.Pattern)
+	var directory *route.Directory // There is none in a version's first pass.
+	for _, v := range d.versions {
+		if &v.common.Release.Program == program {
+			directory = v.directory
+		}
+	}
+	gateways := &admin.Gateways{Owners: map[string]map[string]float32{}}
+	for i, r := range program.Routes {
+		key := admin.RouteKey{Param: r.KeyParam}
+		// The processes of an older build have no buckets of keys, so a proxy cannot find their owners.
+		if directory != nil && plan.Routes != nil && program.Release >= release.Current {
+			if module, ok := route.EntersAt(program, plan.Routes, i); ok {
+				key.Module = program.Modules[module].Name
+				gateways.Owners[key.Module] = directory.Owners(module)
+			}
+		}
+		gateways.Routes, gateways.Keys = append(gateways.Routes, r.Pattern), append(gateways.Keys, key)
 	}
 	for _, n := range nodes {
 		g := admin.Gateway{Machine: n.Machine.Name, URL: n.Machine.Gateway, Weights: make([]float32, len(program.Routes))}
@@ -28,8 +44,8 @@ func (d *dispatcher) publishGateways(program *control.Program, plan control.Plan
 			copy(g.Weights, plan.Routes.Shapes[slots[0].Shape].Intake)
 		}
 		_, shed := d.balancer.Weight(g.Machine)
-		for route := range g.Weights {
-			g.Weights[route] *= float32(1 - shed)
+		for i := range g.Weights {
+			g.Weights[i] *= float32(1 - shed)
 		}
 		gateways.List = append(gateways.List, g)
 	}

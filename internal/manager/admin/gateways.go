@@ -13,8 +13,20 @@ const OpGateways = rpc.Op[struct{}, *Gateways](120)
 type Gateways struct {
 	// Routes holds the patterns of the program's routes.
 	Routes []string
+	// Keys says where each route's requests carry their key. A manager of v0.8.0 sends none.
+	Keys []RouteKey
+	// Owners holds what route.Directory.Owners returns for each module that Keys names.
+	Owners map[string]map[string]float32
 	// List includes the machines that are down, since health checks learn of their return sooner.
 	List []Gateway
+}
+
+// RouteKey is a route's key, if it has one.
+type RouteKey struct {
+	// Param is a wildcard of the route's pattern, or else a query parameter.
+	Param string
+	// Module is the module at whose owners the requests should enter. It is empty while the plan does not allow that.
+	Module string
 }
 
 // Gateway is one machine's public port.

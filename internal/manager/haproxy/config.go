@@ -1,100 +1,97 @@
 package haproxy
 
 import (
-	"cmp"
+	"errors"
 	"fmt"
-	"math"
-	"regexp"
-	"slices"
+	"os"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/google/renameio/v2"
 
-	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/route"
 )
 
 const (
-	// everyGateway is the backend that checks the gateways' health, and takes the requests that no other does.
-	everyGateway = "placewell"
-	// loopBack is the shipped file's backend that leads to HAProxy itself.
-	loopBack   = "anew"
-	fullWeight = 100
+	// marker ends the operator's part of the file.
+	marker = "# `placewell haproxy` replaces everything below this line.\n"
+	// planSection begins the table that the operator's part must have.
+	planSection = "\nbackend " + planTable + " "
+	// backend holds every gateway.
+	backend = "placewell"
 )
 
-// Nodes and programs supply the text that goes into the file, so none of it is written unless it has one of these forms.
-var (
-	notInName  = regexp.MustCompile(`[^A-Za-z0-9._:-]+`)
-	gatewayURL = regexp.MustCompile(`^http(s?)://([A-Za-z0-9._:\[\]-]+:[0-9]+)$`)
-)
-
-// A backend is a set of gateways, for the requests that meet its condition.
-type backend struct {
-	name, condition string
-	servers         []server
-}
-
-// A server's name includes its address, so that HAProxy's list of names shows whether it must load the file again.
-type server struct {
-	name, address string
-	weight        int
-}
-
-func (s server) line() string {
-	return fmt.Sprintf("    server %s %s weight %d", s.name, s.address, s.weight)
-}
-
-// backendsOf returns everyGateway, and then the routes' backends in the order in which they must be tried.
-func backendsOf(gateways *admin.Gateways) []backend {
-	// A retry goes to the next server in the list, which in order of hashes is seldom in the same rack or zone.
-	list := slices.SortedFunc(slices.Values(gateways.List), func(a, b admin.Gateway) int {
-		return cmp.Compare(xxhash.Sum64String(a.Machine), xxhash.Sum64String(b.Machine))
-	})
-	backends := []backend{{name: everyGateway, servers: serversOf(list, func(admin.Gateway) float32 { return 1 })}}
-	for _, r := range rulesOf(gateways.Routes) {
-		pattern := gateways.Routes[r.route]
-		backends = append(backends, backend{
-			name:      fmt.Sprintf("%.60s-%08x", notInName.ReplaceAllString(pattern, "_"), uint32(xxhash.Sum64String(pattern))),
-			condition: r.condition,
-			servers:   serversOf(list, func(g admin.Gateway) float32 { return g.Weights[r.route] }),
-		})
-	}
-	return backends
-}
-
-func serversOf(list []admin.Gateway, weight func(admin.Gateway) float32) (servers []server) {
-	for _, g := range list {
-		parts := gatewayURL.FindStringSubmatch(g.URL)
-		if parts == nil {
-			continue
-		}
-		address := parts[2]
-		if parts[1] == "s" {
-			address += " ssl"
-		}
-		name := notInName.ReplaceAllString(g.Machine+" "+address, "_")
-		servers = append(servers, server{name, address, int(math.Round(fullWeight * float64(weight(g))))})
-	}
-	return servers
-}
-
-// render returns the text that follows the marker. It begins inside the operator's frontend.
-func render(backends []backend, healthFile string) string {
+// routingOf returns the backend's rules, which find a request's route and bucket, and follow the choice that the operator's part makes.
+func routingOf(rules []rule) string {
 	var text strings.Builder
-	for _, b := range backends[1:] {
-		// A route needs two machines, so that a refused request has somewhere else to go.
-		fmt.Fprintf(&text, "    use_backend %s if %s { nbsrv(%[1]s) gt 1 }\n", b.name, b.condition)
-		fmt.Fprintf(&text, "    use_backend %s if %s\n", everyGateway, b.condition)
-	}
-	fmt.Fprintf(&text, "\nbackend %s from gateways\n", everyGateway)
-	fmt.Fprintf(&text, "    load-server-state-from-file local\n    server-state-file-name '%s'\n", strings.ReplaceAll(healthFile, "'", `'\''`))
-	for _, s := range backends[0].servers {
-		fmt.Fprintf(&text, "%s\n", s.line())
-	}
-	for _, b := range backends[1:] {
-		fmt.Fprintf(&text, "\nbackend %s from gateways\n    balance roundrobin\n", b.name)
-		for _, s := range b.servers {
-			fmt.Fprintf(&text, "%s no-check track %s/%s\n", s.line(), everyGateway, s.name)
+	for _, r := range rules {
+		fmt.Fprintf(&text, "    tcp-request content set-var(txn.route) int(%d) if { var(txn.route) -m int %d } %s\n", routeList(r.route), routeList(noRoute), r.condition)
+		if r.key != "" {
+			fmt.Fprintf(&text, "    tcp-request content set-var(txn.hash) %s,xxh64,and(%d) if { var(txn.route) -m int %d }\n", r.key, route.KeyBuckets-1, routeList(r.route))
 		}
+	}
+	for _, choice := range []string{"first", "second"} {
+		fmt.Fprintf(&text, "    use-server %s%%[var(txn.%s)] if { var(txn.%[2]s) -m int gt 0 }\n", slotPrefix, choice)
 	}
 	return text.String()
+}
+
+// stamp names an empty backend after all that only a reload can change, so that HAProxy shows whether it has loaded that.
+func stamp(routing string, slots []slot) string {
+	return fmt.Sprintf("placewell-%016x", xxhash.Sum64String(fmt.Sprint(routing, len(slots), countTLS(slots))))
+}
+
+// render returns the text that follows the marker.
+func render(routing string, slots []slot, healthFile string) string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "\nbackend %s from common\n", stamp(routing, slots))
+	fmt.Fprintf(&text, "\nbackend %s from gateways\n%s", backend, routing)
+	fmt.Fprintf(&text, "    load-server-state-from-file local\n    server-state-file-name '%s'\n", strings.ReplaceAll(healthFile, "'", `'\''`))
+	for first := 0; first < len(slots); {
+		s, next, options := slots[first], first+1, ""
+		if s.tls {
+			options = " ssl"
+		}
+		if s.inUse {
+			fmt.Fprintf(&text, "    server %s%d %s%s # %s\n", slotPrefix, s.number, s.address, options, notInComment.ReplaceAllString(s.machine, "_"))
+		} else {
+			for next < len(slots) && !slots[next].inUse && slots[next].tls == s.tls {
+				next++
+			}
+			fmt.Fprintf(&text, "    server-template %s %d-%d %s%s disabled\n", slotPrefix, s.number, slots[next-1].number, nowhere, options)
+		}
+		first = next
+	}
+	return text.String()
+}
+
+// Check returns an error unless the file has a part for this package to write, and the rules that go with it.
+func (p *Proxy) Check() error {
+	_, _, err := p.read()
+	return err
+}
+
+// read returns the operator's part of the file, and the part that follows the marker.
+func (p *Proxy) read() (head, tail string, _ error) {
+	text, err := os.ReadFile(p.File)
+	if err != nil {
+		return "", "", err
+	}
+	head, tail, found := strings.Cut(string(text), marker)
+	switch {
+	case !found:
+		return "", "", fmt.Errorf("%s lacks the line %q; start from deploy/haproxy.cfg", p.File, strings.TrimSpace(marker))
+	case !strings.Contains(head, planSection):
+		return "", "", errors.New(p.File + " is from an earlier release, since it lacks " + strings.TrimSpace(planSection) + "; start from deploy/haproxy.cfg")
+	}
+	return head, tail, nil
+}
+
+// swapTail replaces what follows the marker. It reads the rest afresh, since the operator may edit that at any time.
+func (p *Proxy) swapTail(tail string) (old string, _ error) {
+	head, old, err := p.read()
+	if err != nil || old == tail {
+		return old, err
+	}
+	return old, renameio.WriteFile(p.File, []byte(head+marker+tail), 0o644)
 }

@@ -1,7 +1,11 @@
-// Package haproxy has a running HAProxy send each route's requests to the machines that the plan runs it on.
+// Package haproxy has a running HAProxy send each request to a machine that the plan runs it on, and to its key's owner.
 //
 // Any gateway can take any request, and HAProxy checks their health for itself. So whatever
 // this package has told it may be stale or wrong at the cost of a hop, and of nothing else.
+//
+// The gateways sit in spare servers of one backend (slots.go), at the addresses that their names have now (addresses.go). The
+// choice among them is made by rules of deploy/haproxy.cfg, from a table (table.go). All of that changes through
+// HAProxy's socket. Only the patterns of the routes (rules.go) are part of its file (config.go), and need a reload.
 package haproxy
 
 import (
@@ -9,11 +13,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
-	"os"
+	"net/netip"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -24,158 +28,174 @@ import (
 )
 
 const (
-	// marker ends the operator's part of the file, which ends inside its frontend.
-	marker = "# `placewell haproxy` replaces everything below this line.\n"
 	// patience is how long HAProxy has to answer, or to load its file.
 	patience = 10 * time.Second
 	// commandsAtOnce keeps a line of commands within HAProxy's smallest usual buffer.
-	commandsAtOnce = 20
+	commandsAtOnce = 150
+	// mostEntries bounds the entries that one update sets, which take HAProxy about 55 µs each.
+	mostEntries = 50_000
 )
 
-// Proxy is an HAProxy in master-worker mode.
+// Proxy is an HAProxy in master-worker mode. Either it or this program may restart at any time.
 type Proxy struct {
 	// File is its configuration, and Socket its master's command line.
 	File, Socket string
+	// LookUp, if set, replaces the system's resolver.
+	LookUp func(ctx context.Context, host string) ([]netip.Addr, error)
+
+	known map[string]*located // by URL
+	table table
+	// has holds the entries that HAProxy's table has been given.
+	has map[uint32]uint32
 }
 
-// Update brings the proxy up to date, and says what it changed, if anything. It keeps no state, so HAProxy
-// may restart at any time. Only a change of machines or routes reloads it, which ends no request.
-func (p Proxy) Update(ctx context.Context, gateways *admin.Gateways) (change string, _ error) {
-	backends := backendsOf(gateways)
-	if len(backends[0].servers) == 0 {
-		return "", errors.New("the cluster lists no gateway")
-	}
-	weights, err := p.weights(ctx)
+// A Result says what an update found and did.
+type Result struct {
+	Reloaded bool
+	// Gateways counts those that HAProxy has, and Down names the machines among them that fail its health check.
+	Gateways int
+	Down     []string
+	// Unknown names the machines whose addresses could not be looked up.
+	Unknown []string
+}
+
+// Update brings the proxy up to date. Only a change of routes, or a fleet that outgrows its slots, reloads it, which ends no request.
+func (p *Proxy) Update(ctx context.Context, gateways *admin.Gateways) (result Result, _ error) {
+	slots, loaded, err := p.inspect(ctx)
 	if err != nil {
-		return "", err
+		return result, err
 	}
-	commands, enough := reweigh(weights, backends)
-	if !enough {
-		return fmt.Sprintf("loaded %d gateways and %d routes", len(backends[0].servers), len(backends)-1), p.reload(ctx, backends)
+	list := p.locate(ctx, gateways.List, slots)
+	if !slices.ContainsFunc(list, func(l located) bool { return l.address.IsValid() }) {
+		return result, errors.New("the cluster lists no gateway whose address can be found")
 	}
-	for some := range slices.Chunk(commands, commandsAtOnce) {
-		answer, err := p.ask(ctx, strings.Join(some, "; "))
-		if err != nil {
-			return "", err
+	healthFile, err := filepath.Abs(p.File + ".state")
+	if err != nil {
+		return result, err
+	}
+	routing := routingOf(rulesOf(gateways))
+	commands, enough := seat(slots, list)
+	if !enough || !slices.Contains(loaded, stamp(routing, slots)) {
+		if slots, err = p.reload(ctx, routing, slots, list, healthFile); err != nil {
+			return result, err
 		}
-		if answer != "" {
-			return "", fmt.Errorf("HAProxy would not set a weight: %s", answer)
+		commands, _ = seat(slots, list) // The reload has seated them all.
+		result.Reloaded = true
+	}
+	if _, err := p.run(ctx, commands); err != nil {
+		return result, err
+	}
+	// The operator may reload or restart HAProxy too.
+	if _, err := p.swapTail(render(routing, slots, healthFile)); err != nil {
+		return result, err
+	}
+	if err := saveHealth(healthFile, slots); err != nil {
+		return result, err
+	}
+	result.count(slots, list)
+	p.table = p.table.next(gateways, byMachine(slots, list))
+	return result, p.fill(ctx)
+}
+
+func (r *Result) count(slots []slot, list []located) {
+	for _, s := range slots {
+		if s.inUse {
+			r.Gateways++
 		}
-	}
-	_, err = p.saveHealth(ctx) // The operator may reload too.
-	return "", err
-}
-
-// reweigh returns the commands that give the servers their weights, and reports whether HAProxy has just those servers.
-func reweigh(weights map[string]string, backends []backend) (commands []string, enough bool) {
-	for _, b := range backends {
-		for _, s := range b.servers {
-			weight, listed := weights[b.name+"/"+s.name]
-			if !listed {
-				return nil, false
-			}
-			if weight != strconv.Itoa(s.weight) {
-				commands = append(commands, fmt.Sprintf("@1 set weight %s/%s %d", b.name, s.name, s.weight))
-			}
-		}
-	}
-	// The operator may have other backends. Ours are those with the servers of everyGateway.
-	ours := 0
-	for name := range weights {
-		if _, server, _ := strings.Cut(name, "/"); weights[everyGateway+"/"+server] != "" {
-			ours++
-		}
-	}
-	return commands, ours == len(backends)*len(backends[0].servers)
-}
-
-// Check returns an error unless the file has a part for this package to write.
-func (p Proxy) Check() error {
-	_, _, err := p.read()
-	return err
-}
-
-// read returns the operator's part of the file, and the part that follows the marker.
-func (p Proxy) read() (head, tail string, _ error) {
-	text, err := os.ReadFile(p.File)
-	if err != nil {
-		return "", "", err
-	}
-	head, tail, found := strings.Cut(string(text), marker)
-	if !found {
-		return "", "", fmt.Errorf("%s lacks the line %q; start from deploy/haproxy.cfg", p.File, strings.TrimSpace(marker))
-	}
-	return head, tail, nil
-}
-
-// swapTail replaces what follows the marker. It reads the rest afresh, since the operator may edit that at any time.
-func (p Proxy) swapTail(tail string) (old string, _ error) {
-	head, old, err := p.read()
-	if err != nil {
-		return "", err
-	}
-	return old, renameio.WriteFile(p.File, []byte(head+marker+tail), 0o644)
-}
-
-// reload puts the old backends back if HAProxy does not take the new ones, so that it can still restart.
-func (p Proxy) reload(ctx context.Context, backends []backend) error {
-	healthFile, err := p.saveHealth(ctx)
-	if err != nil {
-		return err
-	}
-	old, err := p.swapTail(render(backends, healthFile))
-	if err != nil {
-		return err
-	}
-	_, _ = p.ask(ctx, "reload") // HAProxy 2.6 breaks the connection, so only its servers show the result
-	for giveUp := time.Now().Add(patience); time.Now().Before(giveUp) && sleep.For(ctx, 100*time.Millisecond); {
-		weights, _ := p.weights(ctx) // it cannot answer while it reloads
-		if _, loaded := reweigh(weights, backends); loaded {
-			return nil
+		if s.inUse && !s.up {
+			r.Down = append(r.Down, s.machine)
 		}
 	}
-	_, err = p.swapTail(old)
-	return errors.Join(fmt.Errorf("HAProxy did not load %s; see its log", p.File), err)
+	for _, l := range list {
+		if !l.address.IsValid() {
+			r.Unknown = append(r.Unknown, l.machine)
+		}
+	}
 }
 
-// saveHealth writes down which gateways are down, since a new worker would send them requests until its first check.
-func (p Proxy) saveHealth(ctx context.Context) (path string, _ error) {
-	state, err := p.serversState(ctx, everyGateway)
-	if err == nil {
-		path, err = filepath.Abs(p.File + ".state")
-	}
+// inspect returns the running worker's slots, and the names of its backends.
+func (p *Proxy) inspect(ctx context.Context) (_ []slot, backends []string, _ error) {
+	state, err := p.run(ctx, []string{"show servers state " + backend})
 	if err != nil {
-		return "", err
+		return nil, nil, err
 	}
-	return path, renameio.WriteFile(path, []byte(state+"\n"), 0o600)
+	if !strings.HasPrefix(state+"\n", "1\n") {
+		return nil, nil, fmt.Errorf("%s is not the master socket of an HAProxy that is serving; it answered %.80q", p.Socket, state)
+	}
+	names, err := p.run(ctx, []string{"show backend"})
+	return parseSlots(state), strings.Fields(names), err
 }
 
-// weights returns the weight of each server that HAProxy has, by "backend/server".
-func (p Proxy) weights(ctx context.Context) (map[string]string, error) {
-	const backendColumn, serverColumn, weightColumn = 1, 3, 7
-	answer, err := p.serversState(ctx, "")
+// reload returns the new worker's slots. It puts the old text back if HAProxy does not take the new, so that it can still restart.
+func (p *Proxy) reload(ctx context.Context, routing string, slots []slot, list []located, healthFile string) ([]slot, error) {
+	if _, enough := seat(slots, list); !enough {
+		old := slots
+		slots = slotsFor(list)
+		if _, enough := seat(slots, list); !enough {
+			return nil, fmt.Errorf("HAProxy can be given at most %d gateways", mostSlots)
+		}
+		keepHealth(slots, old)
+	}
+	if err := saveHealth(healthFile, slots); err != nil {
+		return nil, err
+	}
+	old, err := p.swapTail(render(routing, slots, healthFile))
 	if err != nil {
 		return nil, err
 	}
-	weights := map[string]string{}
-	for line := range strings.Lines(answer) {
-		if f := strings.Fields(line); len(f) > weightColumn && f[0] != "#" && f[backendColumn] != loopBack {
-			weights[f[backendColumn]+"/"+f[serverColumn]] = f[weightColumn]
+	_, _ = p.ask(ctx, "reload") // HAProxy 2.6 breaks the connection, so only its backends show the result
+	for giveUp := time.Now().Add(patience); time.Now().Before(giveUp) && sleep.For(ctx, 100*time.Millisecond); {
+		if _, loaded, _ := p.inspect(ctx); slices.Contains(loaded, stamp(routing, slots)) { // it cannot answer while it reloads
+			slots, _, err := p.inspect(ctx)
+			return slots, err
 		}
 	}
-	return weights, nil
+	_, err = p.swapTail(old)
+	return nil, errors.Join(fmt.Errorf("HAProxy did not load %s; see its log", p.File), err)
 }
 
-// serversState describes the servers of a backend, or of all for "".
-func (p Proxy) serversState(ctx context.Context, backend string) (string, error) {
-	answer, err := p.ask(ctx, "@1 show servers state "+backend)
-	if err == nil && !strings.HasPrefix(answer+"\n", "1\n") {
-		err = fmt.Errorf("%s is not the master socket of an HAProxy that is serving; it answered %.80q", p.Socket, answer)
+// fill sets the entries that HAProxy lacks. A worker starts with none, and until it has them sends each request to any gateway.
+func (p *Proxy) fill(ctx context.Context) error {
+	set := func(key, value uint32) string {
+		return fmt.Sprintf("set table %s key %d data.gpt0 %d", planTable, key, value)
 	}
-	return answer, err
+	token, err := p.run(ctx, []string{fmt.Sprintf("show table %s key %d", planTable, tokenEntry)})
+	if err != nil {
+		return err
+	}
+	var commands []string
+	if p.has == nil || !strings.HasSuffix(token, fmt.Sprintf(" gpt0=%d", p.has[tokenEntry])) {
+		p.has = map[uint32]uint32{tokenEntry: rand.Uint32()}
+		commands = []string{"clear table " + planTable, set(tokenEntry, p.has[tokenEntry])}
+	}
+	keys := p.table.changes(p.has)
+	for _, key := range keys[:min(len(keys), mostEntries)] {
+		p.has[key] = p.table.entries[key]
+		commands = append(commands, set(key, p.has[key]))
+	}
+	answer, err := p.run(ctx, commands)
+	if err == nil && answer != "" {
+		err = fmt.Errorf("HAProxy would not fill its table: %.200s", answer)
+	}
+	if err != nil {
+		p.has = nil
+	}
+	return err
 }
 
-func (p Proxy) ask(ctx context.Context, command string) (string, error) {
+// run gives commands to the worker, and returns all that it answers.
+func (p *Proxy) run(ctx context.Context, commands []string) (answers string, _ error) {
+	for some := range slices.Chunk(commands, commandsAtOnce) {
+		answer, err := p.ask(ctx, "@1 "+strings.Join(some, "; @1 "))
+		if err != nil {
+			return "", err
+		}
+		answers += answer
+	}
+	return answers, nil
+}
+
+func (p *Proxy) ask(ctx context.Context, command string) (string, error) {
 	conn, err := (&net.Dialer{Timeout: patience}).DialContext(ctx, "unix", p.Socket)
 	if err != nil {
 		return "", fmt.Errorf("cannot reach HAProxy, which must run with -W -S %s: %w", p.Socket, err)
@@ -188,4 +208,15 @@ func (p Proxy) ask(ctx context.Context, command string) (string, error) {
 	_ = conn.(*net.UnixConn).CloseWrite() // the read has its error too
 	answer, err := io.ReadAll(conn)
 	return strings.TrimSpace(string(answer)), err
+}
+
+// saveHealth writes down which gateways are down, since a new worker would send them requests until its first check.
+func saveHealth(path string, slots []slot) error {
+	lines := []string{"1"} // the format's version
+	for _, s := range slots {
+		if s.inUse && s.state != "" {
+			lines = append(lines, s.state)
+		}
+	}
+	return renameio.WriteFile(path, []byte(strings.Join(lines, "\n")+"\n"), 0o600)
 }

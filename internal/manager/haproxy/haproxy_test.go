@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -23,7 +24,7 @@ import (
 
 // running is a real HAProxy with the shipped file.
 type running struct {
-	Proxy
+	*Proxy
 	t      *testing.T
 	client *http.Client
 }
@@ -39,7 +40,7 @@ func start(t *testing.T) running {
 	dir := must.Have(os.MkdirTemp("", "ha"))(t) // a socket's path must be short
 	front := filepath.Join(dir, "front")
 	dial := func(context.Context, string, string) (net.Conn, error) { return net.Dial("unix", front) }
-	r := running{Proxy{filepath.Join(dir, "haproxy.cfg"), filepath.Join(dir, "master")}, t, &http.Client{Transport: &http.Transport{DialContext: dial}}}
+	r := running{&Proxy{File: filepath.Join(dir, "haproxy.cfg"), Socket: filepath.Join(dir, "master")}, t, &http.Client{Transport: &http.Transport{DialContext: dial}}}
 	text, _, _ := strings.Cut(string(must.Get(os.ReadFile("../../../deploy/haproxy.cfg"))), "    server gateway1")
 	text = strings.NewReplacer("user haproxy\n", "\n", "group haproxy\n", "\n", "/run/haproxy-", "").Replace(text) // These need root.
 	must.Pass(t, os.WriteFile(r.File, []byte(strings.ReplaceAll(text, "10.0.0.100:80", front)), 0o600))
@@ -52,7 +53,7 @@ func start(t *testing.T) running {
 		os.RemoveAll(dir)
 	})
 	must.Eventually(t, "HAProxy serves", func() bool {
-		_, err := r.weights(t.Context())
+		_, _, err := r.inspect(t.Context())
 		return err == nil
 	})
 	return r
@@ -107,13 +108,13 @@ func TestHAProxyMatchesRoutesAsTheGatewayDoes(t *testing.T) {
 	}
 }
 
-func TestOnlyOtherMachinesOrRoutesReload(t *testing.T) {
+func TestOnlyOtherRoutesReload(t *testing.T) {
 	t.Parallel()
 	r, plan := start(t), twoEach(t, []string{"/a", "/b", "/it's \"odd\""}, sayRoute)
 	update := func(what string, reloads bool, route string) {
 		t.Helper()
-		if change := must.Have(r.Update(t.Context(), plan))(t); (change != "") != reloads {
-			t.Errorf("after %s, the change was %q", what, change)
+		if result := must.Have(r.Update(t.Context(), plan))(t); result.Reloaded != reloads {
+			t.Errorf("after %s, the result was %+v", what, result)
 		}
 		must.Eventually(t, "the route follows "+what, func() bool {
 			response, _ := r.send(http.MethodGet, "http://x/a") //nolint:bodyclose // send has
@@ -128,10 +129,12 @@ func TestOnlyOtherMachinesOrRoutesReload(t *testing.T) {
 	}
 	update("new weights", false, "1")
 	plan.List = plan.List[1:]
-	update("a machine's removal", true, "1")
+	update("a machine's removal", false, "1")
+	plan.List = twoEach(t, plan.Routes, func(_ int, w http.ResponseWriter) { sayRoute(7, w) }).List
+	update("the replacement of every machine", false, "7")
 	plan.Routes = plan.Routes[:1]
-	update("a route's removal", true, "1")
-	update("no change", false, "1")
+	update("a route's removal", true, "7")
+	update("no change", false, "7")
 }
 
 func TestAFileThatHAProxyRefusesIsTakenBack(t *testing.T) {
@@ -175,7 +178,8 @@ func TestOnlySaturatedGatewaysAreSparedTheirExcess(t *testing.T) {
 	const requests = 500
 	var reached [3]atomic.Int32
 	r, routes := start(t), []string{"/saturated", "/refusing", "/well"}
-	must.Have(r.Update(t.Context(), twoEach(t, routes, func(route int, w http.ResponseWriter) {
+	serve := func(w http.ResponseWriter, request *http.Request) { // A resend may go to any gateway, so each answers by the route.
+		route := slices.Index(routes, request.URL.Path)
 		reached[route].Add(1)
 		w.Header().Set("Placewell-Outcome", "refused")
 		if route == 0 {
@@ -184,12 +188,13 @@ func TestOnlySaturatedGatewaysAreSparedTheirExcess(t *testing.T) {
 		if route < 2 {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}
-	})))(t)
+	}
+	r.follow(&admin.Gateways{Routes: routes, List: []admin.Gateway{machine(t, "m1", 3, serve), machine(t, "m2", 3, serve)}})
 	must.Eventually(t, "most requests for saturated gateways end at HAProxy", func() bool {
 		for range requests {
 			for route, path := range routes {
 				response, text := r.send(http.MethodGet, "http://x"+path) //nolint:bodyclose // send has
-				if response.Header.Get("Placewell-Outcome") != "refused" || route > 0 && text != "" {
+				if response.Header.Get("Placewell-Outcome") != "refused" || route > 0 && !strings.HasPrefix(text, "m") {
 					t.Fatalf("%s got %s: %s", path, response.Status, text)
 				}
 			}
@@ -211,7 +216,7 @@ func (r running) reloadByHand() {
 
 func TestAReloadSendsNothingToAGatewayThatIsDown(t *testing.T) {
 	t.Parallel()
-	t.Run("for another list", func(t *testing.T) { checkHealthOutlastsAReload(t, false) })
+	t.Run("for other routes", func(t *testing.T) { checkHealthOutlastsAReload(t, false) })
 	t.Run("by the operator", func(t *testing.T) { checkHealthOutlastsAReload(t, true) })
 }
 
@@ -226,14 +231,18 @@ func checkHealthOutlastsAReload(t *testing.T, byHand bool) {
 	}))
 	t.Cleanup(sick.Close)
 	r, plan := start(t), twoEach(t, []string{"/a"}, sayRoute)
+	if byHand { // It then gets its slot through the socket.
+		must.Have(r.Update(t.Context(), plan))(t)
+	}
 	plan.List = append(plan.List, admin.Gateway{Machine: "sick", URL: sick.URL, Weights: []float32{0}})
 	must.Have(r.Update(t.Context(), plan))(t)
-	down := regexp.MustCompile(`(?m)^placewell,sick.*,DOWN,`)
+	down := regexp.MustCompile(`(?m)^placewell,slot3,.*,DOWN,`)
 	isDown := func() bool { return down.MatchString(must.Have(r.ask(t.Context(), "@1 show stat"))(t)) }
 	must.Eventually(t, "HAProxy finds it down", isDown)
 	frozen.Store(true)
+	must.Have(r.Update(t.Context(), plan))(t)
 	if !byHand {
-		plan.List = plan.List[1:]
+		plan.Routes[0] = "/b"
 	}
 	if must.Have(r.Update(t.Context(), plan))(t); byHand {
 		r.reloadByHand()

@@ -2,20 +2,28 @@ package haproxy
 
 import (
 	"cmp"
+	"fmt"
 	"net/http"
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/placewell/placewell/internal/manager/admin"
 )
 
 // plainPattern splits a pattern of http.ServeMux into its method, host and path. One
 // with other characters gets no rule, and its requests go to any gateway.
 var plainPattern = regexp.MustCompile(`^(?:([A-Z]+)[ \t]+)?([A-Za-z0-9][A-Za-z0-9.-]*)?(/[A-Za-z0-9/{}$._~:@+=,-]*)$`)
 
+// plainParam matches the names of keys that may be written into the file. A route with another is sent as if it had no key.
+var plainParam = regexp.MustCompile(`^[A-Za-z0-9._~-]+$`)
+
 // A rule is a route's pattern as a condition of HAProxy's.
 type rule struct {
 	route     int
 	condition string
+	// key is an expression for a request's key, or "" if the route has none that HAProxy can read.
+	key string
 	// generality orders rules so that, of two which match a request, the first is the one that http.ServeMux prefers.
 	generality []int
 }
@@ -28,16 +36,41 @@ const (
 )
 
 // rulesOf returns the rules for a program's patterns, in the order in which they must be tried.
-func rulesOf(patterns []string) (rules []rule) {
-	for route, pattern := range patterns {
-		if parts := plainPattern.FindStringSubmatch(pattern); parts != nil {
-			rules = append(rules, newRule(route, parts[1], parts[2], parts[3]))
+func rulesOf(gateways *admin.Gateways) (rules []rule) {
+	for route, pattern := range gateways.Routes {
+		if parts := plainPattern.FindStringSubmatch(pattern); parts != nil && route < mostRoutes {
+			r := newRule(route, parts[1], parts[2], parts[3])
+			r.key = keyExpression(parts[3], keyOf(gateways, route).Param)
+			rules = append(rules, r)
 		}
 	}
 	slices.SortFunc(rules, func(a, b rule) int {
 		return cmp.Or(slices.Compare(a.generality, b.generality), strings.Compare(a.condition, b.condition))
 	})
 	return rules
+}
+
+func keyOf(gateways *admin.Gateways, route int) admin.RouteKey {
+	if route >= len(gateways.Keys) {
+		return admin.RouteKey{}
+	}
+	return gateways.Keys[route]
+}
+
+// keyExpression reads a key as a gateway does: from the wildcard of that name, or else from the query.
+func keyExpression(path, param string) string {
+	if !plainParam.MatchString(param) {
+		return ""
+	}
+	for i, segment := range strings.Split(path, "/") {
+		switch segment {
+		case "{" + param + "}":
+			return fmt.Sprintf("path,field(%d,/),url_dec", i+1)
+		case "{" + param + "...}":
+			return fmt.Sprintf("path,field(%d,/,0),url_dec", i+1)
+		}
+	}
+	return fmt.Sprintf("url_param(%s,&),url_dec(1)", param)
 }
 
 func newRule(route int, method, host, path string) rule {
