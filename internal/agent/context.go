@@ -7,6 +7,7 @@ import (
 
 	"github.com/placewell/placewell/internal/agent/spans"
 	"github.com/placewell/placewell/internal/agent/table"
+	"github.com/placewell/placewell/internal/store/scratch"
 )
 
 // maxMetadata is how many bytes of keys and values a call may carry.
@@ -21,6 +22,8 @@ type metadata struct {
 	holding onlyReplicas
 	// tally is nil unless it is the work of a task.
 	tally table.Tally
+	// undo is nil unless its request is to be copied.
+	undo *scratch.Undo
 }
 
 type metadataKey struct{}
@@ -46,7 +49,7 @@ func (md *metadata) size() (n int) {
 
 // WithMetadata returns a context whose calls carry value under key.
 func WithMetadata(ctx context.Context, key, value string) context.Context {
-	md := &metadata{values: map[string]string{}, holding: metadataOf(ctx).held(), tally: metadataOf(ctx).taskTally()}
+	md := &metadata{values: map[string]string{}, holding: metadataOf(ctx).held(), tally: metadataOf(ctx).taskTally(), undo: metadataOf(ctx).undoLog()}
 	maps.Copy(md.values, metadataOf(ctx).all())
 	md.values[key] = value
 	return context.WithValue(ctx, metadataKey{}, md)

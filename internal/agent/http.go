@@ -48,7 +48,7 @@ func (a *Agent) serveHTTP(ctx context.Context, x *relay.Exchange, undo *scratch.
 		f.scope.request.handler, f.scope.request.exchange, x.Waits = f, x, &f.at.Node.Waits
 		setID(&f.scope.request.failures, x.RequestID())
 		w.startTiming()
-		w.keyParam, f.scope.txn, f.scope.request.undo = route.KeyParam, transaction, undo
+		w.keyParam, f.scope.txn, f.scope.metadata = route.KeyParam, transaction, f.scope.metadata.noting(undo)
 		if transaction != nil {
 			defer transaction.Occupy(f).Restore()
 		}

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/placewell/placewell/internal/base/field"
@@ -15,6 +16,23 @@ import (
 
 // opSampledCall is opCall for a part of such a request.
 const opSampledCall = 19
+
+// noting returns md with an undo, if that is not nil.
+func (md *metadata) noting(undo *scratch.Undo) *metadata {
+	if undo == nil {
+		return md
+	}
+	with := *cmp.Or(md, new(metadata))
+	with.undo = undo
+	return &with
+}
+
+func (md *metadata) undoLog() *scratch.Undo {
+	if md == nil {
+		return nil
+	}
+	return md.undo
+}
 
 // serveSampled is Serve for relay.SampledOp and opSampledCall.
 func (a *Agent) serveSampled(ctx context.Context, op uint16, request, reply []byte) (_ []byte, err error) {

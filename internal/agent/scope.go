@@ -14,7 +14,6 @@ import (
 	"github.com/placewell/placewell/internal/agent/txn"
 	"github.com/placewell/placewell/internal/base/lifetime"
 	"github.com/placewell/placewell/internal/base/outcome"
-	"github.com/placewell/placewell/internal/store/scratch"
 	"github.com/placewell/placewell/internal/transport/relay"
 )
 
@@ -63,8 +62,6 @@ type request struct {
 	handler  *frame
 	exchange *relay.Exchange
 	failures failureLog
-	// undo is nil unless it is to be copied.
-	undo *scratch.Undo
 }
 
 // SawUnknown implements outcome.Witness.
@@ -242,7 +239,7 @@ func (f *frame) Value(key any) any {
 	case table.TallyKey:
 		return f.scope.metadata.taskTally()
 	case table.UndoKey:
-		return f.scope.request.undo
+		return f.scope.metadata.undoLog()
 	case txn.Key:
 		return f.scope.txn
 	case outcome.WitnessKey:

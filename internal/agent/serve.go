@@ -69,7 +69,7 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte, undo *scra
 	a.noteDeadline(ctx, edge.To)
 	end, err := a.admit(ctx, e, edge, h.depth, m.name, func(f *frame, replica *host.Replica) (err error) {
 		r := f.scope.request
-		served, f.scope.metadata, f.scope.txn, r.undo = f, h.metadata, joined, undo
+		served, f.scope.metadata, f.scope.txn = f, h.metadata.noting(undo), joined
 		setID(&r.failures, h.requestID)
 		if joined != nil {
 			defer joined.Occupy(f).Restore()

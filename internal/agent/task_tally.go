@@ -75,8 +75,8 @@ func (s *scope) callOn(ctx context.Context, conn rpc.Coalescing, request, reply 
 	switch {
 	case s.agent.scratch() != nil:
 		return scratch.Call(ctx, conn, opCopyCall, request, reply, s.agent.scratch())
-	case s.request.undo != nil:
-		return callSampled(ctx, conn, request, reply, s.request.undo)
+	case s.metadata.undoLog() != nil:
+		return callSampled(ctx, conn, request, reply, s.metadata.undoLog())
 	case tally == nil:
 		return conn.Call(ctx, opCall, request, reply)
 	}

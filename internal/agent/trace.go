@@ -17,7 +17,7 @@ import (
 // call stays or leaves. Without a tracer there is never one.
 
 func (md *metadata) in(span spans.Span) *metadata {
-	return &metadata{values: md.all(), span: span, sampled: span.Sampled(), holding: md.held(), tally: md.taskTally()}
+	return &metadata{values: md.all(), span: span, sampled: span.Sampled(), holding: md.held(), tally: md.taskTally(), undo: md.undoLog()}
 }
 
 // traced reports whether calls need spans of their own.
