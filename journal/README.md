@@ -32,6 +32,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [zone-cut-collapse](zone-cut-collapse.md) | Why a cut-off zone collapses a fleet at 0.6 of peak, and what admission must do about it |
 | [zone-outages](zone-outages.md) | Why the planner holds its layout through a zone's loss and return |
 | [full-size](full-size.md) | 600 machines at 250,000 requests a second |
+| [where-the-time-goes](where-the-time-goes.md) | Where a booking and a rollout spend their time on 600 machines, beside the limit |
 | [rehearsals](rehearsals.md) | Zones and rollouts of v0.7.0 on real machines |
 | [sick-machines](sick-machines.md) | Steering around a frozen, slow or lossy machine |
 | [earlier-figures](earlier-figures.md) | Measurements of single parts, with their methods |
