@@ -1,14 +1,17 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
 
+	programs "github.com/placewell/placewell/internal/agent/settings"
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/probe"
 	"github.com/placewell/placewell/internal/manager/admin"
@@ -38,12 +41,16 @@ func restoreManagersCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "managers FILE", Short: "Found the cluster again on empty managers, in place of bootstrap", Args: cobra.ExactArgs(1)}
 	forgetStores := cmd.Flags().Bool("forget-shards", false, "found another cluster with no shards, for a rehearsal or a store at other addresses")
 	takeOver := cmd.Flags().Bool("take-over", false, "take the place, store and backup of the old managers, which are stopped for good; needed at new addresses")
-	config := cmd.Flags().String("config", "", "the `file` of settings with which the backup's build is deployed again")
-	keepConfig := cmd.Flags().Bool("keep-config", false, "deploy it with the backup's settings, and so with any secret that has been changed since")
+	var given restoredFiles
+	cmd.Flags().StringVar(&given.config, "config", "", "the `file` of settings with which the backup's build is deployed again")
+	cmd.Flags().BoolVar(&given.keepConfig, "keep-config", false, "deploy it with the backup's settings, and so with any key in them that has been changed since")
+	cmd.Flags().StringVar(&given.secrets, "secrets", "", "a `file` with the present value of every secret, as for \"secret import\"")
+	cmd.Flags().BoolVar(&given.keepSecrets, "keep-secrets", false, "use the backup's secrets, including any that has been changed since")
+	cmd.MarkFlagsMutuallyExclusive("secrets", "keep-secrets")
 	cmd.MarkFlagsMutuallyExclusive("forget-shards", "take-over")
 	cmd.MarkFlagsMutuallyExclusive("config", "keep-config")
 	return operateAsFounder(cmd, func(ctx context.Context, o operator) error {
-		changes, err := o.restoredSettings(ctx, *config, *keepConfig)
+		changes, err := o.restoredSettings(ctx, given)
 		if err != nil {
 			return err
 		}
@@ -60,37 +67,64 @@ func restoreManagersCommand() *cobra.Command {
 	})
 }
 
-// restoredSettings returns the changes that give the backup's build the settings in file. The backup's own may
-// hold a secret that has been replaced since, so they are used only if the operator says to keep them.
-func (o operator) restoredSettings(ctx context.Context, file string, keep bool) ([]records.Write, error) {
-	build, err := admin.ReadBackedUpBuild(o.args[0])
-	switch {
-	case err != nil:
-		return nil, err
-	case file == "" && build.HasSettings() && !keep:
-		return nil, errors.New("the backup's build has settings, and a secret in them may have been changed since; " +
-			"give the present ones with --config FILE, or use the backup's with --keep-config")
-	case file == "":
-		return nil, nil
-	case !build.Served():
-		return nil, errors.New("no build served when the backup was taken, so leave out --config, and deploy afterwards")
-	}
-	chosen, err := chooseSettings(file, false, admin.Settings{})
-	if err != nil {
-		return nil, err
-	}
-	binary, err := build.Binary()
-	if err == nil {
-		err = checkSettings(ctx, binary, chosen.text)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("the backup's build, with %s: %w", file, err)
-	}
-	return []records.Write{build.WithSettings(chosen.text, o.SigningKey)}, nil
+// restoredFiles holds what the operator says of a restored cluster's settings and secrets.
+type restoredFiles struct {
+	config, secrets         string
+	keepConfig, keepSecrets bool
 }
 
-// checkSettings runs a binary, and returns why it does not accept some settings.
-func checkSettings(ctx context.Context, binary, text []byte) error {
+// restoredSettings returns the changes that give the backup's build the present settings and secrets. The backup's own
+// may have been replaced since, so they are used only if the operator says to keep them.
+func (o operator) restoredSettings(ctx context.Context, given restoredFiles) (changes []records.Write, _ error) {
+	build, err := admin.ReadBackedUpBuild(o.args[0])
+	if err != nil {
+		return nil, err
+	}
+	text := build.Settings(o.SigningKey)
+	switch {
+	case given.config == "" && len(text) > 0 && !programs.Apart(text) && !given.keepConfig:
+		return nil, errors.New("the backup's build has settings, and a secret in them may have been changed since; " +
+			"give the present ones with --config FILE, or use the backup's with --keep-config")
+	case given.secrets == "" && len(build.Secrets) > 0 && !given.keepSecrets:
+		return nil, errors.New("the backup has secrets, which may have been changed since; " +
+			"give the present ones with --secrets FILE, or use the backup's with --keep-secrets")
+	case given.config != "" && !build.Served():
+		return nil, errors.New("no build served when the backup was taken, so leave out --config, and deploy afterwards")
+	}
+	if given.secrets != "" {
+		change, err := readSecrets(given.secrets)
+		if err != nil {
+			return nil, err
+		}
+		build.Secrets = admin.Secrets{}.With(change, 0, o.SigningKey)
+		changes = append(changes, admin.SecretsKey.Set(build.Secrets))
+	}
+	if given.config != "" {
+		chosen, err := chooseSettings(given.config, false, admin.Settings{})
+		if err != nil {
+			return nil, err
+		}
+		text, changes = chosen.text, append(changes, build.WithSettings(chosen.text, o.SigningKey))
+	}
+	if changes == nil || !build.Served() || admin.IsSealed(text) {
+		return changes, nil
+	}
+	text, err = build.Secrets.Resolve(text, math.MaxUint64, o.SigningKey)
+	if err == nil {
+		err = checkSettings(ctx, build, text)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the backup's build, with %s: %w", cmp.Or(given.config, given.secrets), err)
+	}
+	return changes, nil
+}
+
+// checkSettings runs a build's binary, and returns why it does not accept some settings.
+func checkSettings(ctx context.Context, build admin.BackedUpBuild, text []byte) error {
+	binary, err := build.Binary()
+	if err != nil {
+		return err
+	}
 	scratch, err := os.MkdirTemp("", "placewell-restore-")
 	if err != nil {
 		return err

@@ -51,7 +51,7 @@ func rootCommand() *cobra.Command {
 	}
 	cobra.EnableCommandSorting = false
 	group("Start a cluster", upCommand(), initCommand(), managerCommand(), storeCommand(), nodeCommand(), bootstrapCommand())
-	group("Release", deployCommand(), rollbackCommand(), abortCommand(), historyCommand())
+	group("Release", deployCommand(), rollbackCommand(), abortCommand(), historyCommand(), secretCommand())
 	group("Look", statusCommand(), dashboardCommand(), explainCommand(), logsCommand(),
 		whyCommand(), latencyCommand(), lookupCommand(), tablesCommand(), recordCommand(), exportCommand(), profileCommand(), auditCommand())
 	group("Steer placement", freezeCommand(), drainCommand(), apartCommand(), trafficCommand(), haproxyCommand())

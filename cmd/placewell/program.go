@@ -66,9 +66,9 @@ func prepare(ctx context.Context, out io.Writer, source string, chosen settings,
 
 // describe fills in the release from what the native binary says of itself.
 func (p *program) describe(ctx context.Context, native, source string, chosen settings, scratch string) (err error) {
-	// The binary checks the very bytes that will be deployed. Only this user can read scratch.
+	// The binary checks the very bytes that it will be given. Only this user can read scratch.
 	config := filepath.Join(scratch, defaultConfig)
-	if err := os.WriteFile(config, chosen.text, 0o600); err != nil {
+	if err := os.WriteFile(config, chosen.resolved, 0o600); err != nil {
 		return err
 	}
 	defer os.Remove(config)

@@ -86,6 +86,9 @@ this host, since it is run here to list its modules.`,
 		if err != nil {
 			return err
 		}
+		if chosen.resolved, err = o.Resolve(ctx, chosen.text); err != nil {
+			return fmt.Errorf("settings: %w", err)
+		}
 		if unused := developerSettings(o.args[0]); chosen.keep && unused != "" {
 			fmt.Fprintf(o.out, "note: %s is not deployed unless --config names it\n", unused)
 		}

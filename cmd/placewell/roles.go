@@ -14,7 +14,7 @@ var viewerCommands = []string{"status", "dashboard", "history", "explain", "late
 
 // furtherCommands are those that a role has beyond a viewer's.
 var furtherCommands = map[pki.Role][]string{
-	pki.Deployer: {"deploy", "rollback", "abort"},
+	pki.Deployer: {"deploy", "rollback", "abort", "secret set", "secret import", "secret delete", "secret list"},
 	pki.Scaler:   {"drain", "remove"},
 	pki.Reader:   {"export"},
 }

@@ -28,16 +28,15 @@ With no VERSION it restores the latest earlier build that differs from the one t
 serves and was not rolled back. It never goes back twice: if a rollback is under way
 or serves, going further back needs a VERSION. --dry-run says what it would restore.
 
-The serving settings stay, apart from any that the earlier binary does not know.
-One that only the earlier binary knows has its earlier value. If that lies in a
-list or map whose items have changed, the rollback is refused. VERSION's own
-settings are restored with --with-settings, or if it has the same binary.
+It restores that version's settings too, with the secrets as they are now. If its
+file lacks the line secrets = "apart", any text in it may be a key, so one that has
+been replaced since goes back only with --with-settings, or with the same binary.
 
 To undo a rollback, name the version that it left. That restores its settings too.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	d := rolloutFlags(cmd)
-	cmd.Flags().BoolVar(&d.WithSettings, "with-settings", false, "restore that version's settings too")
+	cmd.Flags().BoolVar(&d.WithSettings, "with-settings", false, "also bring back the texts that have been replaced since, which may be revoked keys")
 	return operate(cmd, func(ctx context.Context, o operator) error {
 		if len(o.args) > 0 {
 			to, err := strconv.ParseUint(strings.TrimPrefix(o.args[0], "v"), 10, 64)

@@ -17,6 +17,8 @@ const defaultConfig = "placewell.toml"
 // settings is what a deploy will give its version, and where that comes from.
 type settings struct {
 	text []byte
+	// resolved is text with its secrets filled in, as the program will read it.
+	resolved []byte
 	// file is the path that they were read from, if any.
 	file string
 	// keep says that they are the cluster's own.

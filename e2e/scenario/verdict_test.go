@@ -79,7 +79,7 @@ func newShop(t *testing.T, rel shipment) *shop {
 }
 
 func (s *shop) deployMoody(binary, fault string, flags ...string) error {
-	must.Pass(s.t, os.WriteFile(s.file("config"), fmt.Appendf(nil, "[shop]\nSalt = %q\nFault = %q\nSour = %q\n%s\n", rand.Text(), fault, s.file("sour"), s.both), 0o600))
+	must.Pass(s.t, os.WriteFile(s.file("config"), fmt.Appendf(nil, "secrets = 'apart'\n[shop]\nSalt = %q\nFault = %q\nSour = %q\n%s\n", rand.Text(), fault, s.file("sour"), s.both), 0o600))
 	return s.deploy(s.rig.binary(binary), flags...)
 }
 
@@ -177,17 +177,12 @@ func TestEachKindOfBadBuildIsUndone(t *testing.T) {
 				must.Have(fmt.Sscan(rate, &rel.rate))(t)
 				s := newShop(t, rel)
 				rollouts, err := s.roll()
-				// The fault is a setting. If the binary changed too, the first rollback keeps that setting, and is undone in turn.
-				bad := 1
-				if rel.binary != "" && rel.fault != "" {
-					bad = 2
-				}
-				if err == nil || len(rollouts) != bad+1 || !strings.Contains(rollouts[0].Evidence, kind.evidence) ||
-					rollouts[0].Verdict != admin.Bad || rollouts[bad-1].Verdict != admin.Bad || rollouts[bad].Restores != rollouts[0].Version-1 {
+				if err == nil || len(rollouts) != 2 || !strings.Contains(rollouts[0].Evidence, kind.evidence) ||
+					rollouts[0].Verdict != admin.Bad || rollouts[1].Restores != rollouts[0].Version-1 {
 					t.Fatalf("%v: %+v", err, rollouts)
 				}
 				t.Logf("undone in %.1f s, judged in %.1f s: %s",
-					rollouts[bad].Cut.Sub(rollouts[0].Cut).Seconds(), rollouts[1].Requested.Sub(rollouts[0].Cut).Seconds(), rollouts[0].Evidence)
+					rollouts[1].Cut.Sub(rollouts[0].Cut).Seconds(), rollouts[1].Requested.Sub(rollouts[0].Cut).Seconds(), rollouts[0].Evidence)
 			})
 		}
 	}

@@ -91,6 +91,9 @@ func (r *leaderState) accept(ctx context.Context, request rollout.Request, d adm
 		}
 		return r.describe(known.Version)
 	}
+	if _, err := r.resolve(d.Release.Config, r.state().Last+1); err != nil {
+		return admin.Rollout{}, err
+	}
 	request.Note.Settings = r.changedSettings(request, &d.Release)
 	return r.submit(request, d.Release)
 }

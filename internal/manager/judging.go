@@ -81,7 +81,7 @@ func comparedWith(state *rollout.State, green rollout.Rollout) control.Version {
 	if !green.Rollback {
 		return blue
 	}
-	// It tries some of a bad release's settings on the binary before that release, as other rollbacks may have done.
+	// It tries a bad release's texts on the binary before that release.
 	for _, left := range state.Rollouts {
 		if left.Version == blue {
 			return comparedWith(state, left)

@@ -64,6 +64,7 @@ type leaderState struct {
 	traffic    traffic.Meter
 	judging    judging
 	controls   atomic.Pointer[admin.Controls]
+	secrets    atomic.Pointer[admin.Secrets]
 	evacuation atomic.Pointer[evacuation.Plan]
 	gateways   atomic.Pointer[admin.Gateways]
 	stores     *storekeeper.Keeper
@@ -143,7 +144,7 @@ func (r *leaderState) load() error {
 	r.driver = rollout.NewDriver(clock.Now(), state, slices.Collect(maps.Keys(holders)))
 	// A standby puts off the start of the window, so it is no longer than that.
 	r.driver.RollbackWindow, r.driver.Standby = r.RollbackWindow, min(r.Standby, cmp.Or(r.RollbackWindow, r.Standby))
-	if err := errors.Join(r.unseal(releases), r.resealPlans(plans, migrated)); err != nil {
+	if err := errors.Join(r.unseal(releases), r.loadSecrets(log), r.resealPlans(plans, migrated)); err != nil {
 		return err
 	}
 	r.releases, r.plans, r.placers = releases, plans, map[control.Version]*placer{}
@@ -252,8 +253,8 @@ func (r *leaderState) cutting() bool {
 // advance logs next in place of the present state, with the release of a new
 // build if there is one, and deletes those of builds that can no longer run.
 // The caller holds r.deciding.
-func (r *leaderState) advance(next *rollout.State, added *control.Release) error {
-	writes := []records.Write{rolloutsKey.Set(next)}
+func (r *leaderState) advance(next *rollout.State, added *control.Release, also ...records.Write) error {
+	writes := append([]records.Write{rolloutsKey.Set(next)}, also...)
 	if added != nil {
 		writes = append(writes, r.storeRelease(added.Version, added))
 	}

@@ -85,7 +85,7 @@ func (r *leaderState) matchPlacers() {
 	for _, v := range state.Versions() {
 		if placers[v.Version] = r.placers[v.Version]; placers[v.Version] == nil {
 			release := *r.releases[v.Build.Origin]
-			release.Version, release.Adopts = v.Version, v.Adopted
+			release.Version, release.Adopts, release.Config = v.Version, v.Adopted, r.configOf(&release, v.Version)
 			placers[v.Version] = r.startPlacer(&release, placers[state.Serving.Version])
 		}
 	}

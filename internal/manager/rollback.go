@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/placewell/placewell/internal/agent/settings"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/rollout"
@@ -31,9 +32,6 @@ func (r *leaderState) rollBack(ctx context.Context, request rollout.Request, d a
 	a, err := r.aim(request, d)
 	if err == nil && a.repeats == 0 {
 		err = r.awaitSchemas(ctx, a.request, d.DryRun)
-	}
-	if err == nil && d.DryRun && a.request.Build.Origin != 0 { // Only carried settings make a new build.
-		err = r.checkCarried(ctx, a.release)
 	}
 	switch {
 	case d.DryRun && a.repeats != 0:
@@ -68,11 +66,7 @@ func (r *leaderState) rollBack(ctx context.Context, request rollout.Request, d a
 	return r.describe(a.repeats)
 }
 
-// aim chooses the binary and the settings that a rollback restores.
-//
-// The serving settings stay, since they may hold a credential that has replaced a revoked one. The
-// target's are restored only if they were asked for, are all that differs, or are those that the
-// serving rollback left, which is then being undone.
+// aim chooses the build that a rollback restores.
 func (r *leaderState) aim(request rollout.Request, d admin.Deploy) (a aimed, err error) {
 	state := r.state()
 	if request.Target, err = r.target(state, d.To); err != nil {
@@ -84,11 +78,9 @@ func (r *leaderState) aim(request rollout.Request, d admin.Deploy) (a aimed, err
 			return aimed{repeats: undoing.Version}, nil
 		}
 	}
-	choose := carried
-	if d.WithSettings || state.Undoes(request.Target) {
-		choose = nil
-	}
-	a, err = r.aimAt(state, request, choose)
+	// An operator also asks for the earlier settings by going back to the same binary, or by undoing a rollback.
+	asked := d.WithSettings || state.Undoes(request.Target) || state.BuildOf(request).Binary == state.Serving.Build.Binary
+	a, err = r.aimAt(state, request, asked)
 	if err != nil {
 		return a, err
 	}
@@ -98,17 +90,8 @@ func (r *leaderState) aim(request rollout.Request, d admin.Deploy) (a aimed, err
 	return a, nil
 }
 
-// carried chooses the settings of an operator's rollback.
-func carried(serving, earlier *control.Release) ([]byte, error) {
-	if earlier.Binary == serving.Binary {
-		return earlier.Config, nil
-	}
-	text, _, err := admin.CarrySettings(serving, earlier)
-	return text, err
-}
-
-// aimAt is aim for a request that has its target. Choose returns its settings. If it is nil, they are the earlier ones.
-func (r *leaderState) aimAt(state *rollout.State, request rollout.Request, choose func(serving, earlier *control.Release) ([]byte, error)) (a aimed, err error) {
+// aimAt is aim for a request that has its target. Asked says that the operator wants its settings, whatever they hold.
+func (r *leaderState) aimAt(state *rollout.State, request rollout.Request, asked bool) (a aimed, err error) {
 	if err := r.checkLibrary(request.Target); err != nil {
 		return a, fmt.Errorf("the build of version %d cannot be restored: %w", request.Target, err)
 	}
@@ -121,18 +104,20 @@ func (r *leaderState) aimAt(state *rollout.State, request rollout.Request, choos
 	if admin.IsSealed(earlier.Config) {
 		return a, fmt.Errorf("the settings of version %d are %w", request.Target, admin.ErrSealed)
 	}
-	if admin.IsSealed(serving.Config) && choose != nil {
-		return a, fmt.Errorf("the serving settings are %w", admin.ErrSealed)
+	next, err := r.resolve(earlier.Config, state.Last+1)
+	if err != nil {
+		return a, fmt.Errorf("the settings of version %d cannot be restored: %w", request.Target, err)
 	}
-
 	a = aimed{request: request, release: *earlier}
-	if choose != nil {
-		if a.release.Config, err = choose(serving, earlier); err != nil {
+	a.request.Fresh = !bytes.Equal(next, r.configOf(earlier, state.Blue.Version))
+
+	var notes, kept []string
+	if !asked && !settings.Apart(earlier.Config) {
+		if a.release.Config, kept, err = r.withoutReviving(state, serving, earlier); err != nil {
 			return a, err
 		}
 	}
-	var notes []string
-	if kept := admin.Differing(earlier.Config, a.release.Config, slices.Concat(serving.Program.Settings, earlier.Program.Settings)); kept != nil {
+	if kept != nil {
 		a.request.Build = build
 		a.request.Build.Origin = state.Last + 1
 		notes = append(notes, admin.NotRestored+strings.Join(kept, ", "))
@@ -142,6 +127,26 @@ func (r *leaderState) aimAt(state *rollout.State, request rollout.Request, choos
 	}
 	a.request.Note.Settings = fmt.Sprintf("%.*s", maxNote, strings.Join(notes, "; "))
 	return a, nil
+}
+
+// withoutReviving returns the settings for a rollback to a release whose secrets are not set apart, and names those whose texts do not go back.
+func (r *leaderState) withoutReviving(state *rollout.State, serving, earlier *control.Release) (config []byte, kept []string, _ error) {
+	now := *serving
+	if now.Config = r.configOf(serving, state.Last+1); admin.IsSealed(now.Config) {
+		return nil, nil, fmt.Errorf("the serving settings are %w", admin.ErrSealed)
+	}
+	withdrawn := admin.Withdrawn(&now, earlier)
+	if withdrawn == nil {
+		return earlier.Config, nil, nil
+	}
+	keeping, mixed := *earlier, false
+	keeping.Config, mixed = admin.KeepTexts(serving, earlier)
+	// A text belongs with the values beside it, as a host does with its port. So those go back without it only if
+	// they are all that can be the fault. And a secret that was copied into a file could not be rotated.
+	if mixed != (serving.Binary == earlier.Binary) || settings.Apart(serving.Config) || admin.Withdrawn(serving, &keeping) != nil {
+		return nil, nil, admin.MayRevive(withdrawn, earlier.Version)
+	}
+	return keeping.Config, withdrawn, nil
 }
 
 // target returns the origin of the build that a rollback goes to, given the version that was asked for or 0.
@@ -156,7 +161,7 @@ func (r *leaderState) target(state *rollout.State, to control.Version) (control.
 		return restored, nil
 	}
 	for i, build := range slices.Backward(state.Earlier) {
-		// An earlier deploy of what has been rolled back since is no better. Another binary's settings would be carried to it.
+		// An earlier deploy of a binary that has been rolled back since is no better.
 		leftSince := func(later rollout.Build) bool {
 			return later.Bad && later.Binary == build.Binary && (build.Binary != state.Serving.Build.Binary || r.twins(build, later))
 		}

@@ -40,10 +40,6 @@ type rolloutRunner struct {
 
 func (c *rolloutRunner) pass() time.Duration {
 	facts := c.observe()
-	var rejected []string
-	if state := c.state(); facts.Failed != "" && undoesWithKeptSettings(state, state.Active()) {
-		rejected = c.rejectedSettings(state.Active())
-	}
 	c.deciding.Lock()
 	defer c.deciding.Unlock()
 	if c.ctx.Err() != nil {
@@ -58,10 +54,6 @@ func (c *rolloutRunner) pass() time.Duration {
 	c.mu.Unlock()
 
 	waiting := action.Waiting + c.nameBlockers(action.Blockers)
-	var added *control.Release
-	if action.Commit != nil && facts.Failed != "" {
-		action.Commit, added = c.undoAgain(action.Commit, c.state().Active(), rejected)
-	}
 	if action.Commit != nil {
 		if err := c.stores.Permit(c.state(), action.Commit); err != nil {
 			action.Commit, waiting = nil, err.Error()
@@ -71,7 +63,7 @@ func (c *rolloutRunner) pass() time.Duration {
 	if action.Commit != nil {
 		err := c.keepSettings()
 		if err == nil {
-			err = c.advance(action.Commit, added)
+			err = c.advance(action.Commit, nil)
 		}
 		if err == nil || c.ctx.Err() != nil {
 			return 0

@@ -29,38 +29,27 @@ func (c *cluster) noticeText(kind string) string {
 	return ""
 }
 
-// rotateBadly deploys a bad release that also rotates a key. It returns the settings after its rollback, and the notice of those that were put back.
-func rotateBadly(t *testing.T, binary, before, after string) (settings, told string) {
-	c, err := deployOver(t, binary, "m.key = 'leaked'\n"+before, "m.key = 'rotated'\n"+after)
-	c.mentions(err, "runs the build of version 2")
-	return string(must(c.Settings(t.Context()))(t).Text), c.noticeText("settings_put_back")
+func TestAnAutomaticRollbackKeepsARotatedKeyBesideASettingThatWasRemoved(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c, err := deployOver(t, brokenBinary, "m.key = 'leaked'\nm.banner = 'hello'", "m.key = 'rotated'")
+		c.mentions(err, "runs the build of version 2")
+		c.equal(string(must(c.Settings(t.Context()))(t).Text), "m.key = \"rotated\"\nm.banner = 'hello'")
+	})
 }
 
-func TestAnAutomaticRollbackPutsBackNoMoreSettingsThanItMust(t *testing.T) {
-	const badFlag = "m.'" + answers500 + "' = true"
-	for name, release := range map[string]struct{ binary, before, after, back string }{
-		"a setting is removed":                    {brokenBinary, "m.banner = 'hello'", "", "hello"},
-		"a list cannot be matched":                {brokenBinary, "m.peers = [{host = 'a', port = 1}]", "m.peers = [{host = 'a'}, {host = 'b'}]", "port"},
-		"an added text is the fault":              {"b3", "", "m.mode = '" + answers500 + "'", ""},
-		"a flag beside a nested key is the fault": {"b2", "m.link = {key = 'old'}", "m.link = {key = 'new', '" + answers500 + "' = true}", "new"},
-		"a flag is the fault":                     {"b2", "", badFlag, ""},
-		"a flag is the fault of two builds":       {"b3", "", badFlag, ""},
-	} {
-		t.Run(name, func(t *testing.T) {
-			simulate(t, func(t *testing.T) {
-				settings, told := rotateBadly(t, release.binary, release.before, release.after)
-				if !strings.Contains(settings, "rotated") || !strings.Contains(settings, release.back) || strings.Contains(settings, answers500) || strings.Contains(told, "m.key") {
-					t.Errorf("the settings are %q, and the notice is %q", settings, told)
-				}
-			})
-		})
-	}
+func TestAFlagThatIsTheFaultGoesBackBesideARotatedKey(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c, err := deployOver(t, "b2", "m.link = {key = 'leaked'}", "m.link = {key = 'new', '"+answers500+"' = true}")
+		c.mentions(err, "runs the build of version 2")
+		c.equal(string(must(c.Settings(t.Context()))(t).Text), `m.link = {key = "new"}`)
+	})
 }
 
 func TestAKeyStaysRotatedWhenAnotherTextIsTheFault(t *testing.T) {
 	for name, release := range map[string]struct{ binary, before, after string }{
 		"with the same binary":            {"b2", "m.key = 'leaked'\nm.mode = 'works'", "m.key = 'new'\nm.mode = '" + answers500 + "'"},
 		"with another binary":             {"b3", "m.key = 'leaked'\nm.mode = 'works'", "m.key = 'new'\nm.mode = '" + answers500 + "'"},
+		"a flag is the fault":             {"b3", "m.key = 'leaked'", "m.key = 'new'\nm.'" + answers500 + "' = true"},
 		"the key itself fails requests":   {"b2", "m.key = 'leaked'", "m.key = '" + answers500 + "'"},
 		"the earlier binary rejects it":   {brokenBinary, "m.key = 'leaked'", "m.key = '" + needsBroken + "'"},
 		"it was removed from a list":      {"b2", "m.key = ['a', 'leaked']", "m.key = ['a', '" + answers500 + "']"},

@@ -1,7 +1,6 @@
 package manager
 
 import (
-	"bytes"
 	"fmt"
 
 	"github.com/placewell/placewell/internal/cluster/control"
@@ -46,16 +45,9 @@ func (r *leaderState) unseal(releases map[control.Version]*control.Release) erro
 }
 
 // open reports whether the release's settings are now in the clear.
-func open(release *control.Release, authority *pki.Authority) bool {
-	sealed, is := bytes.CutPrefix(release.Config, []byte(admin.SealedPrefix))
-	if !is {
-		return true
-	}
-	text, err := authority.Unseal(sealed)
-	if err == nil {
-		release.Config = text
-	}
-	return err == nil
+func open(release *control.Release, authority *pki.Authority) (opened bool) {
+	release.Config, opened = admin.OpenSettings(release.Config, authority)
+	return opened
 }
 
 // checkRunnable returns an error if no node could run a release.

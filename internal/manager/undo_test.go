@@ -24,20 +24,20 @@ func TestAnAutomaticRollbackKeepsARotatedKey(t *testing.T) {
 		c.allAdmit(4)
 		back := c.status().Rollouts[3]
 		c.equal([]any{back.Binary, back.Verdict}, []any{good.Binary, admin.Good})
-		c.equal(string(must(c.Settings(t.Context()))(t).Text), "m.key = 'new'")
+		c.equal(string(must(c.Settings(t.Context()))(t).Text), "m.key = \"new\"")
 	})
 }
 
-func TestEarlierSettingsReturnOnceTheLaterHaveFailedWithTheEarlierBinary(t *testing.T) {
+func TestARollbackRestoresTheSettingsInOneStep(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		c := startCluster(t, 1, 3, shortLease)
 		c.deploy("b1", judgedWithSettings("m.mode = ''"))
 		good := c.deploy("b2", judgedWithSettings("m.mode = ''"))
 		_, err := c.deployBad(judgedWithSettings("m.mode = '"+answers500+"'"), nil)
-		c.mentions(err, "version 5 runs the build of version 2\nsettings: changes m.mode")
-		c.allAdmit(5)
+		c.mentions(err, "version 4 runs the build of version 2\nsettings: changes m.mode")
+		c.allAdmit(4)
 		rollouts := c.status().Rollouts
-		c.equal([]any{rollouts[3].Binary, rollouts[3].Verdict, rollouts[4].Binary}, []any{good.Binary, admin.Bad, good.Binary})
+		c.equal(rollouts[3].Binary, good.Binary)
 		c.equal(string(must(c.Settings(t.Context()))(t).Text), "m.mode = ''")
 	})
 }

@@ -34,6 +34,9 @@ func Parse(text []byte, modules []*decl.Module) (*Values, error) {
 	if len(text) > MaxSize {
 		return nil, fmt.Errorf("settings: the file is larger than %d bytes", MaxSize)
 	}
+	if Apart(text) {
+		return nil, errUnresolved
+	}
 	var file map[string]any
 	if err := toml.Unmarshal(textfile.Decode(text), &file); err != nil {
 		// The parser's own errors quote parts of the file.

@@ -24,6 +24,8 @@ type BackedUpBuild struct {
 	path    string
 	origin  control.Version
 	release control.Release
+	// Secrets are the cluster's, whether or not the build names them.
+	Secrets Secrets
 }
 
 // ReadBackedUpBuild reads the backup at path. If no build served, the result is one that has no settings.
@@ -53,6 +55,11 @@ func (b *BackedUpBuild) read() error {
 	if _, err := statedb.ReadCopy(bytes.NewReader(state), keep); err != nil || values[string(RolloutsKey)] == nil {
 		return err
 	}
+	if logged := values[string(SecretsKey)]; logged != nil {
+		if b.Secrets, err = records.Decode[Secrets](logged); err != nil {
+			return err
+		}
+	}
 	rollouts, err := records.Decode[rollout.State](values[string(RolloutsKey)])
 	if b.origin = rollouts.Serving.Build.Origin; err != nil || b.origin == 0 {
 		return err
@@ -64,8 +71,11 @@ func (b *BackedUpBuild) read() error {
 // Served reports whether any build served.
 func (b BackedUpBuild) Served() bool { return b.origin != 0 }
 
-// HasSettings reports whether the build was deployed with a file of settings.
-func (b BackedUpBuild) HasSettings() bool { return len(b.release.Config) > 0 }
+// Settings returns the build's file of settings. It stays sealed if the key is another than the backup's.
+func (b BackedUpBuild) Settings(key *pki.Authority) []byte {
+	text, _ := OpenSettings(b.release.Config, key)
+	return text
+}
 
 // Binary returns the build's executable.
 func (b BackedUpBuild) Binary() ([]byte, error) {
@@ -89,4 +99,17 @@ func SealSettings(text []byte, key *pki.Authority) []byte {
 		return text
 	}
 	return append([]byte(SealedPrefix), key.Seal(text)...)
+}
+
+// OpenSettings reverses SealSettings. If the key does not fit, it returns them sealed.
+func OpenSettings(logged []byte, key *pki.Authority) (_ []byte, opened bool) {
+	sealed, is := bytes.CutPrefix(logged, []byte(SealedPrefix))
+	if !is {
+		return logged, true
+	}
+	text, err := key.Unseal(sealed)
+	if err != nil {
+		return logged, false
+	}
+	return text, true
 }

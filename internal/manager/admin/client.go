@@ -139,13 +139,19 @@ func send[Req any](ctx context.Context, c *Client, op rpc.Op[Req, struct{}], req
 
 // sendUpgraded is send for what only a leader of this release can do.
 func sendUpgraded[Req, Resp any](ctx context.Context, c *Client, what string, op rpc.Op[Req, Resp], request Req) error {
-	return c.withLeader(ctx, func(conn *rpc.Conn, leader string) error {
+	_, err := callUpgraded(ctx, c, what, op, request)
+	return err
+}
+
+func callUpgraded[Req, Resp any](ctx context.Context, c *Client, what string, op rpc.Op[Req, Resp], request Req) (reply Resp, _ error) {
+	err := c.withLeader(ctx, func(conn *rpc.Conn, leader string) error {
 		err := requireUpgraded(what, leader, conn.Release())
 		if err == nil {
-			_, err = op.Call(ctx, conn, request)
+			reply, err = op.Call(ctx, conn, request)
 		}
 		return err
 	})
+	return reply, err
 }
 
 // requireUpgraded refuses on behalf of a leader that cannot, since it ignores the fields that it does not know.

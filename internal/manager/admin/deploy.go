@@ -94,7 +94,10 @@ func (c *Client) roll(
 	if r.Undone == 0 {
 		return r, fmt.Errorf("version %d was %w, and STILL SERVES: %s", r.Version, ErrBad, r.Evidence)
 	}
-	back, err := c.followUndoing(ctx, r, progress)
+	back, err := call(ctx, c, OpAwait, Rollout{Version: r.Undone})
+	if err == nil {
+		back, err = c.awaitUndoing(ctx, back, progress)
+	}
 	bad := fmt.Errorf("version %d was %w: %s", r.Version, ErrBad, r.Evidence)
 	if back.KeepsSettings() && (err != nil || back.Verdict == Doubtful) {
 		bad = fmt.Errorf("%w\nif its settings are the cause, run `placewell rollback %d --with-settings`", bad, back.Restores)
@@ -107,24 +110,6 @@ func (c *Client) roll(
 	}
 	return r, fmt.Errorf("%w\nit was rolled back: version %d runs the build of version %d\nsettings: %s",
 		bad, back.Version, back.Restores, cmp.Or(back.Settings, "no change"))
-}
-
-// followUndoing returns the last of the rollbacks of a bad version. One that keeps the settings is
-// followed by another if it cannot start, or is bad too.
-func (c *Client) followUndoing(ctx context.Context, bad Rollout, progress func(Rollout)) (Rollout, error) {
-	back, err := call(ctx, c, OpAwait, Rollout{Version: bad.Undone})
-	if err == nil {
-		back, err = c.awaitUndoing(ctx, back, progress)
-	}
-	if err == nil && back.Verdict == Bad && back.Undone != 0 {
-		return c.followUndoing(ctx, back, progress)
-	}
-	if errors.Is(err, ErrDropped) {
-		if bad, _ := call(ctx, c, OpAwait, Rollout{Version: bad.Version}); bad.Undone > back.Version {
-			return c.followUndoing(ctx, bad, progress)
-		}
-	}
-	return back, err
 }
 
 // KeepsSettings reports whether a rollback keeps some of the serving settings in place of its target's.

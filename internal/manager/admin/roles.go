@@ -20,6 +20,7 @@ var furtherOps = map[pki.Role][]uint16{
 	pki.Deployer: {
 		uint16(OpBeginCommand), uint16(OpEndCommand),
 		uint16(OpDeploy), uint16(OpRollbackTo), uint16(OpAbort), uint16(OpSettings), uint16(OpExpectTraffic),
+		uint16(OpResolve), uint16(OpChangeSecrets), uint16(OpSecrets),
 	},
 	pki.Scaler: {uint16(OpBeginCommand), uint16(OpEndCommand), uint16(OpControl), uint16(OpRemove), uint16(OpRevoke)},
 	pki.Reader: {uint16(OpBeginCommand), uint16(OpEndCommand)},

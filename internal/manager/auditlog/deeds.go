@@ -22,6 +22,8 @@ var (
 		uint16(admin.OpBinaries): "", uint16(admin.OpOwnBinaries): "", uint16(admin.OpCompleteSeal): "",
 
 		uint16(admin.OpSettings):        "read the settings",
+		uint16(admin.OpResolve):         "read secrets",
+		uint16(admin.OpSecrets):         "list the secrets",
 		uint16(admin.OpExpectTraffic):   "set the expected traffic",
 		uint16(admin.OpRemoveUnlisted):  "remove the unlisted machines",
 		uint16(admin.OpHoldSpare):       "hold a spare",
@@ -91,6 +93,8 @@ func order(call rpc.OperatorCall) (text string, known bool) {
 		return deployDeed(admin.OpDeploy.Parse(call.Request)), true
 	case uint16(admin.OpControl):
 		return controlDeed(admin.OpControl.Parse(call.Request)), true
+	case uint16(admin.OpChangeSecrets):
+		return admin.OpChangeSecrets.Parse(call.Request).String(), true
 	case uint16(admin.OpAbort):
 		return "abort a rollout", true
 	case uint16(admin.OpPlanBackup):

@@ -68,7 +68,7 @@ func (s *State) mayGoBack() bool {
 // Adopting returns the queued rollback that blue's processes could serve, or the zero value.
 func (s *State) Adopting() Rollout {
 	r := s.Active()
-	if r.Phase != Queued || !r.Rollback || !s.mayGoBack() || s.BuildOf(r.Request).Origin != s.Blue.Build.Origin {
+	if r.Phase != Queued || !r.Rollback || r.Fresh || !s.mayGoBack() || s.BuildOf(r.Request).Origin != s.Blue.Build.Origin {
 		return Rollout{}
 	}
 	return r

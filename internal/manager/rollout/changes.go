@@ -38,7 +38,7 @@ func (s *State) Submit(request Request, wall time.Time) (*State, error) {
 		s.Last++
 		if request.Rollback {
 			request.JudgeFor = 0
-		} else if request.Build.Origin == 0 {
+		} else if request.Build.Origin == 0 && !request.Again {
 			request.Build.Origin = s.Last
 		}
 		if request.Patience <= 0 {
@@ -54,6 +54,9 @@ func (s *State) Check(request Request) (Build, error) {
 	build := s.BuildOf(request)
 	if request.Rollback && build.Origin == 0 {
 		return Build{}, ErrNoEarlierBuild
+	}
+	if request.Again && build.Origin == 0 {
+		return Build{}, errors.New("no build serves")
 	}
 	return build, s.Data.Check(build.Tables, s.consent(request, time.Time{}))
 }

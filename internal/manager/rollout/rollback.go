@@ -20,8 +20,6 @@ type Note struct {
 	Credential string `cbor:",omitempty"`
 	// Settings names the settings that it changes, and never holds their values.
 	Settings string `cbor:",omitempty"`
-	// Revived names those of them that may be rotated keys, if the runtime put them back.
-	Revived string `cbor:",omitempty"`
 }
 
 // Unjudged reports whether the rollout has been cut to and awaits its verdict. It does not
@@ -33,11 +31,6 @@ func (r Rollout) Unjudged() bool {
 // Watch has a rollback judged, which Submit leaves unjudged.
 func (s *State) Watch(version control.Version, length time.Duration) *State {
 	return s.edit(version, func(_ *State, r *Rollout) { r.JudgeFor = length })
-}
-
-// UndoneBy records the rollback that leaves the version that serves, after an earlier one was dropped.
-func (s *State) UndoneBy(rollback control.Version) *State {
-	return s.edit(s.Serving.Version, func(_ *State, r *Rollout) { r.Undone = rollback })
 }
 
 // Judged records the verdict on the version that serves.
@@ -102,6 +95,9 @@ func (s *State) OriginOf(version control.Version) (control.Version, error) {
 
 // BuildOf returns the build that a request runs. It is the zero value for a rollback with nowhere to go.
 func (s *State) BuildOf(request Request) Build {
+	if request.Again && request.Build.Origin == 0 {
+		return s.Serving.Build
+	}
 	if !request.Rollback || request.Build.Origin != 0 {
 		return request.Build
 	}

@@ -73,6 +73,10 @@ type Request struct {
 	Expire        []string           `cbor:",omitempty"`
 	// KeepSettings gives the build the settings that serve when its turn comes.
 	KeepSettings bool
+	// Again gives it the whole build that serves then, so that it starts with the present secrets.
+	Again bool `cbor:",omitempty"`
+	// Fresh keeps a rollback from adopting the standby, whose secrets have changed.
+	Fresh bool `cbor:",omitempty"`
 	// Urgent starts green, and cuts to it, even if the fleet is overloaded.
 	Urgent bool `cbor:",omitempty"`
 	// Patience is how long green may take to become ready.
@@ -88,10 +92,10 @@ type Request struct {
 	Note    Note
 }
 
-// consent takes the build that starts again after a restore for a rollback, so that it removes no field.
+// consent takes the build that starts again after a restore, or for a secret, for a rollback, so that it removes no field.
 func (s *State) consent(r Request, wall time.Time) schema.Consent {
 	again := s.Restored && r.Build.Origin != 0 && r.Build.Origin == s.Serving.Build.Origin
-	return schema.Consent{Breaking: r.AllowBreaking, Rollback: r.Rollback || again, Erase: r.Erase, Revive: r.Revive, Expire: r.Expire, At: wall}
+	return schema.Consent{Breaking: r.AllowBreaking, Rollback: r.Rollback || r.Again || again, Erase: r.Erase, Revive: r.Revive, Expire: r.Expire, At: wall}
 }
 
 // IsUrgent reports whether the active rollout must not wait for room. Nothing serves before the first cut, or after a
@@ -212,7 +216,7 @@ func (s *State) NextSettings() (version, origin control.Version) {
 		if r.Phase > Starting {
 			continue
 		}
-		if !r.KeepSettings {
+		if !r.KeepSettings && !r.Again {
 			origin = cmp.Or(s.BuildOf(r.Request).Origin, origin)
 		}
 		version = r.Version

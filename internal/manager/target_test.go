@@ -1,22 +1,10 @@
 package manager
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/placewell/placewell/internal/manager/rollout"
 )
-
-func TestOnlyTheSettingsThatABinaryRejectsArePutBack(t *testing.T) {
-	for _, rejected := range [][]string{nil, {"mode"}, {"mode", "size"}} {
-		suffices := func(back []string) bool {
-			return !slices.ContainsFunc(rejected, func(name string) bool { return !slices.Contains(back, name) })
-		}
-		if back := fewestToPutBack([]string{"key", "mode", "size"}, suffices); !slices.Equal(back, rejected) {
-			t.Errorf("it rejects %v, and %v are put back", rejected, back)
-		}
-	}
-}
 
 func TestAPlainRollbackPassesAnEarlierDeployOfABinaryThatWasRolledBack(t *testing.T) {
 	state := &rollout.State{
