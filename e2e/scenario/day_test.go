@@ -1,0 +1,184 @@
+//go:build scenarios
+
+package scenario
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/testing/need"
+	"github.com/placewell/placewell/internal/trial"
+	"github.com/placewell/placewell/internal/trial/fault"
+	"github.com/placewell/placewell/internal/trial/local"
+	"github.com/placewell/placewell/internal/trial/synth"
+	"github.com/placewell/placewell/internal/trial/workload"
+)
+
+var (
+	dayLength = flag.Duration("day", 12*time.Minute, "how long the day of BenchmarkADay takes")
+	dayPeak   = flag.Float64("day-peak", 4000, "its requests a second at noon")
+	dayCores  = flag.String("day-cores", "0.25", "the cores that each of its machines is said to have")
+)
+
+const (
+	dayZones, nightLoad = 3, 0.3
+	// The fleet starts with firstMachines, and may start mostMachines in all.
+	firstMachines, mostMachines = 12, 150
+)
+
+// BenchmarkADay has an autoscaler follow placewell_machines_needed, while Larkspur's load goes from 0.3 of its peak to 1 and
+// back along a cosine. There are four rollouts. No request may fail, and a fixed fleet of the largest size must cost a third more.
+func BenchmarkADay(b *testing.B) {
+	const steps = 96
+	day := dayLength.Seconds()
+	w := edited(b, "larkspur", day, []object{
+		rolloutAt(0.15*day, workload.Same), rolloutAt(0.35*day, workload.Same), rolloutAt(0.55*day, workload.Same), rolloutAt(0.75*day, workload.Same),
+	})
+	traffic := w["traffic"].(object)
+	var phases []object
+	for i := range steps {
+		load := nightLoad + (1-nightLoad)*(1-math.Cos(2*math.Pi*(float64(i)+0.5)/steps))/2
+		phases = append(phases, object{"seconds": day / steps, "load": load, "mix": traffic["phases"].([]object)[0]["mix"]})
+	}
+	traffic["phases"] = phases
+	const memoryScale = 0.02
+	l := onCluster(b, trial.Settings{File: must.Get(json.Marshal(w)), Machines: firstMachines, Rate: *dayPeak, MemoryScale: memoryScale})
+	memory := memoryScale * w["machine"].(object)["module_memory_mib"].(float64)
+	l.Managers, l.Zones, l.Out, l.ManagerFlags = 3, dayZones, os.Stdout, []string{"--standby", "15s"}
+	l.NodeFlags = []string{"--cores", *dayCores, "--trusted-proxy", "127.0.0.0/8", "--module-memory-mib", fmt.Sprint(memory)}
+	var scaler autoscaler
+	l.Proxy = func(c *local.Cluster) (string, error) {
+		scaler.prepare(c, l.NodeFlags)
+		return startProxy(b, c, filepath.Join(l.Dir, "bin", "placewell")), nil
+	}
+	r := judge(b, l, func(ctx context.Context, _ *fault.Injector) error { return scaler.run(ctx, *dayLength) })
+	saved := 1 - scaler.machineSeconds/(float64(scaler.largest)*day)
+	b.ReportMetric(100*saved, "%-saved")
+	fmt.Printf("The fleet had %.1f machines on average and %d at most, which saves %.1f%%. %d requests were not done.\n",
+		scaler.machineSeconds/day, scaler.largest, 100*saved, r.NotDone)
+	if r.NotDone > 0 || saved < 0.25 {
+		b.Fail()
+	}
+}
+
+// startProxy runs the shipped HAProxy file with `placewell haproxy`, and returns its URL once it serves.
+func startProxy(t testing.TB, c *local.Cluster, placewell string) string {
+	haproxy, err := exec.LookPath("haproxy")
+	if err != nil {
+		need.Missing(t, err)
+	}
+	address, file, socket := c.NewMember("node", "proxy").Address, filepath.Join(c.Dir, "haproxy.cfg"), filepath.Join(c.Dir, "master")
+	text, _, _ := strings.Cut(string(must.Get(os.ReadFile("../../deploy/haproxy.cfg"))), "    server gateway1")
+	text = strings.NewReplacer("user haproxy\n", "\n", "group haproxy\n", "\n", "/run/haproxy-10.0.0.100:80", c.Dir+"/anew", "10.0.0.100:80", address).Replace(text)
+	must.Pass(t, os.WriteFile(file, []byte(text), 0o600))
+	log := must.Have(os.Create(filepath.Join(c.Dir, "logs", "proxy.log")))(t)
+	defer log.Close()
+	for _, cmd := range []*exec.Cmd{
+		exec.Command(haproxy, "-W", "-db", "-n", "8000", "-S", socket, "-f", file),
+		exec.Command(placewell, "haproxy", file, "--socket", socket, "--credential", filepath.Join(c.Dir, "viewer.json")),
+	} {
+		cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Setpgid: true}
+		must.Pass(t, cmd.Start())
+		t.Cleanup(func() {
+			_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) // fails only if it has exited
+			_ = cmd.Wait()                                      // reports only the signal
+		})
+	}
+	must.Eventually(t, "the proxy follows the plan", func() bool { return strings.Contains(string(must.Get(os.ReadFile(log.Name()))), "follows the plan") })
+	return "http://" + address
+}
+
+// An autoscaler knows only the metric. It starts machines with new names and empty disks, and stops the oldest with SIGTERM.
+type autoscaler struct {
+	cluster *local.Cluster
+	// running and spare are by zone.
+	running, spare [dayZones][]*local.Member
+	// A machine is paid for from its start until its node has exited.
+	machineSeconds float64
+	largest        int
+}
+
+func (a *autoscaler) prepare(c *local.Cluster, flags []string) {
+	a.cluster = c
+	for i := range mostMachines {
+		if i < firstMachines {
+			a.running[i%dayZones] = append(a.running[i%dayZones], c.Machines[i])
+			continue
+		}
+		m := c.NewMember("node", fmt.Sprint("machine", i+1), flags...)
+		m.PutInZone(i, dayZones)
+		c.Machines, a.spare[i%dayZones] = append(c.Machines, m), append(a.spare[i%dayZones], m)
+	}
+}
+
+var machinesNeeded = regexp.MustCompile(`(?m)^placewell_machines_needed (\d+)$`)
+
+// needed returns 0 if no manager has the metric.
+func (a *autoscaler) needed() (machines int) {
+	for _, m := range a.cluster.Managers {
+		if found := machinesNeeded.FindStringSubmatch(send("http://" + m.Metrics + "/metrics").body); found != nil {
+			machines = must.Get(strconv.Atoi(found[1]))
+		}
+	}
+	return machines
+}
+
+// run keeps the fleet at the metric's highest value of the day's last hour.
+func (a *autoscaler) run(ctx context.Context, day time.Duration) error {
+	var stopping errgroup.Group
+	var recent []int
+	paid, exited := firstMachines, make(chan struct{}, mostMachines)
+	began := time.Now()
+	for last := began; last.Sub(began) < day && synth.Sleep(ctx, time.Second) == nil; {
+		a.machineSeconds += float64(paid) * time.Since(last).Seconds()
+		for last = time.Now(); len(exited) > 0; paid-- {
+			<-exited
+		}
+		needed := a.needed()
+		if needed == 0 {
+			continue
+		}
+		recent = append(recent[max(0, len(recent)+1-int(day/24/time.Second)):], needed)
+		perZone := slices.Max(recent) / dayZones
+		if perZone != len(a.running[0]) {
+			fmt.Printf("%7.1fs  scaling from %d to %d machines\n", last.Sub(began).Seconds(), dayZones*len(a.running[0]), dayZones*perZone)
+		}
+		a.largest = max(a.largest, dayZones*perZone)
+		for z := range dayZones {
+			for ; len(a.running[z]) < perZone; paid++ {
+				if len(a.spare[z]) == 0 {
+					return errors.New("the autoscaler has started too many machines")
+				}
+				if err := a.spare[z][0].Start(); err != nil {
+					return err
+				}
+				a.running[z], a.spare[z] = append(a.running[z], a.spare[z][0]), a.spare[z][1:]
+			}
+			for ; len(a.running[z]) > perZone; a.running[z] = a.running[z][1:] {
+				m := a.running[z][0]
+				stopping.Go(func() error {
+					defer func() { exited <- struct{}{} }()
+					return m.Stop()
+				})
+			}
+		}
+	}
+	return stopping.Wait()
+}
