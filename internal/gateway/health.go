@@ -15,7 +15,7 @@ const HealthPath = "/.placewell/health"
 
 var healthy = notice{outcome: done, status: http.StatusOK, text: "ok"}
 
-// SetEvacuated says whether load balancers should use other zones. The health check then fails, but requests are served.
+// SetEvacuated says whether load balancers should use other machines. The health check then fails, but requests are served.
 func (g *Gateway) SetEvacuated(evacuated bool) { g.evacuated.Store(evacuated) }
 
 // SetIsolated says whether the machine's zone is cut off. The gateway then admits no request, as if it had no lease.
@@ -36,7 +36,7 @@ func (g *Gateway) health(w http.ResponseWriter, r *http.Request) {
 	case !ok || number != 0 && v == nil:
 		answer = errNoRight
 	case g.evacuated.Load():
-		answer = refusal("work is withheld from this zone; see `placewell status`")
+		answer = refusal("this machine is still opening its modules, or work is withheld from its zone; see `placewell status`")
 	case query.Has("path"):
 		answer, weight = suits(v, &http.Request{
 			Method: cmp.Or(query.Get("method"), http.MethodGet), Host: r.Host, URL: &url.URL{Path: query.Get("path")},

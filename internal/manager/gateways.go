@@ -19,21 +19,16 @@ func (r *leaderState) listGateways(context.Context, struct{}) (*admin.Gateways, 
 }
 
 // publishGateways works out what load balancers are told of the serving version's plan.
-func (d *dispatcher) publishGateways(program *control.Program, plan control.Plan, nodes []fleet.Node) {
-	var directory *route.Directory // There is none in a version's first pass.
-	for _, v := range d.versions {
-		if &v.common.Release.Program == program {
-			directory = v.directory
-		}
-	}
+func (d *dispatcher) publishGateways(v *dispatch, nodes []fleet.Node) {
+	program, plan := &v.common.Release.Program, v.plan
 	gateways := &admin.Gateways{Owners: map[string]map[string]float32{}}
 	for i, r := range program.Routes {
 		key := admin.RouteKey{Param: r.KeyParam}
 		// The processes of an older build have no buckets of keys, so a proxy cannot find their owners.
-		if directory != nil && plan.Routes != nil && program.Release >= release.Current {
+		if plan.Routes != nil && program.Release >= release.Current {
 			if module, ok := route.EntersAt(program, plan.Routes, i); ok {
 				key.Module = program.Modules[module].Name
-				gateways.Owners[key.Module] = directory.Owners(module)
+				gateways.Owners[key.Module] = v.directory.Owners(module)
 			}
 		}
 		gateways.Routes, gateways.Keys = append(gateways.Routes, r.Pattern), append(gateways.Keys, key)

@@ -79,6 +79,7 @@ func (d *dispatcher) pass() time.Duration {
 	d.mu.Unlock()
 	controls, closed := d.controls.Load(), d.evacuation.Load().Closed
 	refuge := hasRefuge(snapshot.Nodes, controls)
+	handover := handoverOf(versions, state.Serving.Version, snapshot.Nodes, func(n fleet.Node) bool { return emptying(n, controls) || closed[n.Machine.Name] })
 	for _, n := range snapshot.Nodes {
 		if slices.ContainsFunc(versions, func(v *dispatch) bool { return mayBeTakingFrom(n, v.common.Release, v.placement) }) {
 			continue
@@ -86,6 +87,7 @@ func (d *dispatcher) pass() time.Duration {
 		orders := common
 		orders.Stranded = n.Leaving && !refuge
 		orders.Closed, orders.Copied = closed[n.Machine.Name], d.copies.orders(n.Machine.Address)
+		orders.Opening, orders.Succeeded = handover.of(n)
 		for _, v := range versions {
 			orders.Versions = append(orders.Versions, v.orders(n.Machine, chores))
 		}
@@ -141,7 +143,7 @@ func (d *dispatcher) prepare(state *rollout.State, placers []*placer, snapshot f
 		v.common.Urgent = staged.Stage == control.Starting && state.IsUrgent()
 		if staged.Version == state.Serving.Version {
 			d.balance(v.plan, snapshot)
-			d.publishGateways(&release.Program, v.plan, snapshot.Nodes)
+			d.publishGateways(v, snapshot.Nodes)
 		}
 		d.replaceSick(v, snapshot.Nodes)
 		v.directory.Locate(sites)

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/placewell/placewell/internal/cluster/control"
@@ -15,7 +16,7 @@ import (
 const (
 	// DefaultNotice lets a load balancer fail two health checks, 2 s apart.
 	DefaultNotice = 5 * time.Second
-	// moveTimeout bounds the wait for the modules to be moved away.
+	// moveTimeout bounds the wait for the modules to be moved away, while none of them is being opened elsewhere.
 	moveTimeout = time.Minute
 	// overhead is the most that a request may spend in the gateway besides its route's
 	// timeout: its head, its body and its response at 30 s each, its turn and the ledger.
@@ -91,10 +92,15 @@ func (n *node) awaitMove() {
 	busy := func(v control.VersionStatus) bool {
 		return slices.ContainsFunc(v.Processes, func(p control.ProcessStatus) bool { return len(p.Running)+len(p.Busy) > 0 })
 	}
+	var told sync.Once
 	for began := time.Now(); slices.ContainsFunc(n.supervisor.Status(), busy); time.Sleep(pollEvery) {
 		n.mu.Lock()
-		stranded := n.orders.Stranded
+		stranded, succeeded := n.orders.Stranded, n.orders.Succeeded
 		n.mu.Unlock()
+		if succeeded {
+			began = time.Now()
+			told.Do(func() { slog.Info("waiting for modules to open on other machines") })
+		}
 		// While the lease lasts, a missing leader is likely to be only an election.
 		if stranded || !n.lease.Live() || time.Since(began) > moveTimeout {
 			slog.Warn("closing the port while modules still run here", "other_machines", !stranded, "leased", n.lease.Live())

@@ -101,6 +101,8 @@ type node struct {
 	orders  control.Orders
 	via     string
 	routers map[control.Version]*route.Router
+	// opened is set once the modules that it took over when it started are open.
+	opened bool
 }
 
 // Run runs a node until ctx ends. It then hands its work to other machines, so

@@ -23,7 +23,8 @@ func (n *node) apply(orders control.Orders) {
 	defer n.mu.Unlock()
 	previous := n.orders
 	n.orders = orders
-	n.gateway.SetEvacuated(orders.Closed)
+	n.opened = n.opened || !orders.Opening // Modules that come later cost a hop meanwhile, which is no reason to leave the proxies.
+	n.gateway.SetEvacuated(orders.Closed || !n.opened)
 	n.gateway.WithholdAnswers(orders.LostWrites)
 	if orders.Stores != nil {
 		n.store.SetMap(orders.Stores)

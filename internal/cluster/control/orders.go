@@ -30,6 +30,10 @@ type Orders struct {
 	Stranded bool
 	// Closed makes the gateway fail its health check, since work is withheld from its zone. It serves what still comes.
 	Closed bool `cbor:",omitempty"`
+	// Opening says that the node has yet to open modules that it takes over from others. One that has just started fails its health check meanwhile.
+	Opening bool `cbor:",omitempty"`
+	// Succeeded tells a node that is leaving that some of its modules are being opened elsewhere, so that it waits for them.
+	Succeeded bool `cbor:",omitempty"`
 	// LostWrites lists the shards that lack writes. It makes the gateway withhold stored answers, which may report those.
 	LostWrites []kv.ShardID `cbor:",omitempty"`
 	// UpgradedShards tells a node or build of release.Previous which shards no older server may serve.

@@ -89,7 +89,7 @@ func sameButForAdvice(a, b control.VersionOrders) bool {
 
 func same(a, b control.Orders, versions func(a, b control.VersionOrders) bool) bool {
 	return a.Stores == b.Stores && a.Revoked == b.Revoked && a.Closed == b.Closed && slices.Equal(a.LostWrites, b.LostWrites) &&
-		a.ReportEvery == b.ReportEvery && a.Stranded == b.Stranded && a.Recall == b.Recall && a.Copied.Equal(b.Copied) &&
+		a.ReportEvery == b.ReportEvery && a.Stranded == b.Stranded && a.Opening == b.Opening && a.Succeeded == b.Succeeded && a.Recall == b.Recall && a.Copied.Equal(b.Copied) &&
 		slices.Equal(a.Managers, b.Managers) && slices.Equal(a.SpareManagers, b.SpareManagers) &&
 		slices.Equal(a.UpgradedShards, b.UpgradedShards) && maps.Equal(a.ZoneContacts, b.ZoneContacts) && slices.EqualFunc(a.Versions, b.Versions, versions)
 }
