@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -42,11 +41,14 @@ func (a *Agent) scratch() *scratch.Client {
 
 // newTwin returns an agent for a part of a copy, and a function that ends it.
 func (a *Agent) newTwin(store *scratch.Client) (_ *Agent, end func()) {
-	program, version, byID := new(*a.config.Program), a.versionState.Load().version, slices.Clone(a.byID)
+	program, version := new(*a.config.Program), a.versionState.Load().version
 	program.Tracer = nil
-	for id, m := range byID {
-		if m != nil && !program.Modules[m.module].Contained {
-			byID[id] = nil
+	methods, byID := make([]method, len(a.methods)), make([]*method, len(a.byID))
+	for i := range methods {
+		m := &a.methods[i]
+		methods[i] = method{binding: m.binding, name: m.name, index: i, module: m.module}
+		if program.Modules[m.module].Contained {
+			byID[m.binding.Contract().ID] = &methods[i]
 		}
 	}
 	t := &Agent{
@@ -54,7 +56,7 @@ func (a *Agent) newTwin(store *scratch.Client) (_ *Agent, end func()) {
 			Program: program, Settings: a.config.Settings, Version: version, Machine: a.config.Machine,
 			Store: store, Router: twinRouter{a.config.Router, store},
 		},
-		methods: a.methods, byID: byID, onlyModules: a.onlyModules, host: a.host, graph: a.graph.Copies(),
+		methods: methods, byID: byID, onlyModules: a.onlyModules, host: a.host, graph: a.graph.Copies(),
 		data: store, instants: new(kv.InstantClock),
 		samplers: make([]timing.Sampler, len(program.Routes)), transactions: make([]moduleTransactions, len(program.Modules)),
 	}
@@ -108,9 +110,9 @@ func (a *Agent) serveCopy(ctx context.Context, op uint16, request, reply []byte)
 		return twin.serveCall(ctx, request, reply, nil)
 	}
 	rpc.KeepDeadline(ctx, 0)
-	return relay.Serve(ctx, request, reply, func(ctx context.Context, x *relay.Exchange) (relay.Result, error) {
+	return relay.ServeCopy(ctx, request, reply, func(ctx context.Context, x *relay.Exchange) (relay.Result, error) {
 		routes := twin.config.Program.Routes
-		if x.Route >= len(routes) || !x.Atomic() {
+		if x.Route >= len(routes) {
 			return relay.Result{}, outcome.Refused("%w", errBadHeader)
 		}
 		if err := twin.admitCopy(ctx, x.Version(), routes[x.Route].Module); errors.Is(err, scratch.ErrStopped) {

@@ -89,8 +89,7 @@ func (g *Gateway) Copy(ctx context.Context, sample Sample, number control.Versio
 	if v.mux.ServeHTTP(&m, copied.HTTP); m.entry == nil {
 		return relay.Answer{}, ErrNoRoute
 	}
-	// Atomic holds the whole answer back, whatever the route is.
-	copied.Version, copied.Route, copied.Wildcards, copied.ID, copied.Atomic = number, m.entry.index, m.entry.wildcards, id, true
+	copied.Version, copied.Route, copied.Wildcards, copied.ID = number, m.entry.index, m.entry.wildcards, id
 	ctx, cancel := context.WithTimeout(ctx, m.entry.Timeout)
 	defer cancel()
 	encoded := copied.Append(nil)

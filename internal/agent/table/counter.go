@@ -30,7 +30,11 @@ func DeclareCounter(name string) *Counter {
 
 // Take subtracts an amount, or returns a *kv.Shortage. Without wait, it returns at once if it is in a transaction.
 func (c *Counter) Take(ctx context.Context, key string, amount int64, wait bool) error {
-	switch err := c.take(ctx, key, amount, wait); {
+	err := c.take(ctx, key, amount, wait)
+	if err == nil {
+		undoOf(ctx).Add(c.key(key), -amount)
+	}
+	switch {
 	case !wait:
 		return txn.FailUnawaited(ctx, err)
 	case errors.Is(err, kv.ErrNotEnough):
@@ -69,6 +73,9 @@ func (c *Counter) Give(ctx context.Context, key string, amount int64) error {
 		err = kv.Txn{}.Give(ctx, s.config.Store, s.writer(), c.key(key), amount)
 	default:
 		err = s.txn.Write(ctx, s.writer(), c.rider(kv.StepGive, key, amount))
+	}
+	if err == nil {
+		undoOf(ctx).Add(c.key(key), amount)
 	}
 	return txn.FailUnawaited(ctx, outcome.Note(ctx, c.describe(key, err)))
 }

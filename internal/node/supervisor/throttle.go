@@ -81,7 +81,7 @@ func (s *Supervisor) background() background {
 			if !leaving && !sl.ready() {
 				b.stoppable = append(b.stoppable, sl.process)
 			}
-			if !leaving && s.awaitsCut(v) {
+			if !leaving && s.awaitsCut(v) && !v.orders.Mirror.Running() { // Copies of requests are timed.
 				b.patient = append(b.patient, sl.process)
 			}
 			if leaving {

@@ -1,7 +1,9 @@
 package relay
 
 import (
+	"context"
 	"io"
+	"net/http"
 	"net/netip"
 
 	"github.com/placewell/placewell/internal/transport/header"
@@ -25,4 +27,16 @@ func ParseRequest(encoded []byte) (Request, error) {
 	_ = local.UnmarshalBinary([]byte(h.localAddr)) // leaves it empty
 	body, err := io.ReadAll(h.Body)
 	return Request{HTTP: &h.Request, Header: header.Of(h.Header, nil), Local: local, Body: body}, err
+}
+
+// ServeCopy is Serve for a call of CopyOp. The whole answer is held back as if the route were Atomic, and an interim one is dropped.
+func ServeCopy(ctx context.Context, request, reply []byte, run Runner) ([]byte, error) {
+	return Serve(ctx, request, reply, func(ctx context.Context, x *Exchange) (Result, error) {
+		x.request.atomic = true
+		x.stream = struct {
+			io.Reader
+			io.Writer
+		}{http.NoBody, io.Discard}
+		return run(ctx, x)
+	})
 }
