@@ -23,7 +23,7 @@ func (d *dispatcher) balance(plan control.Plan, snapshot fleet.Snapshot) {
 			continue // It is idle on purpose.
 		}
 		if slots := plan.Slots[n.Machine.Name]; n.Up && n.CPU > 0 && len(slots) > 0 && slots[0].Shape != control.NoShape {
-			usage := route.Usage{Machine: n.Machine.Name, Zone: n.Machine.Zone, CPU: min(n.CPU, 1), Loss: n.Loss}
+			usage := route.Usage{Machine: n.Machine.Name, Zone: n.Machine.Zone, CPU: min(n.CPU, 1), Loss: n.Loss, Steal: n.Steal()}
 			groups[slots[0].Shape] = append(groups[slots[0].Shape], usage)
 		}
 	}

@@ -206,6 +206,7 @@ func (n *node) report(ctx context.Context, conn *rpc.Conn) error {
 			OwnCPU: max(own-ownBefore, 0), Busy: float32(1 - ticks.IdleSince(ticksBefore)), NoStore: n.store.Unreachable(),
 			Usage: n.supervisor.Usage(), Profiles: append(n.supervisor.TakeProfiles(), n.gateway.TakeProfiles()...),
 		}
+		report.Stolen = float32(ticks.StolenSince(ticksBefore))
 		turnedAway := n.gateway.TurnedAway()
 		report.TurnedAway = turnedAway - n.turnedAway.Swap(turnedAway)
 		since, used, counted = now, cpu, count

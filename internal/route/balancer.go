@@ -35,6 +35,9 @@ const (
 	maxOthersCPU, callsShare = 0.78, 0.5
 	// minLossRate is the smallest part of its packets for whose loss a machine is avoided.
 	minLossRate = 0.005
+	// A machine whose hypervisor withholds CPU stands still for tens of milliseconds, however little work it has. So
+	// its target is the others' CPU, divided by 1 + stealPenalty times the steal that it has beyond the usual and stealNoise.
+	stealPenalty, stealNoise = 8, 0.1
 )
 
 // Balancer gives each machine a weight, so that the machines of a shape are equally
@@ -51,16 +54,16 @@ type weight struct {
 	lossy bool
 }
 
-// Usage is what a machine last reported: the part of its cores in use, and of its packets lost.
+// Usage is what a machine last reported: the part of its cores in use, of its packets lost, and of the CPU that it wanted which was withheld.
 type Usage struct {
-	Machine, Zone string
-	CPU, Loss     float64
+	Machine, Zone    string
+	CPU, Loss, Steal float64
 }
 
 // Observe takes one report of each machine, in groups that can take each other's work.
 // It forgets the machines that are in no group, and returns the machines that it gives no calls because they lose packets.
 func (b *Balancer) Observe(groups [][]Usage) (lossy []string) {
-	machines, tooLossy := map[string]*weight{}, lossLimit(groups)
+	machines, tooLossy, usualSteal := map[string]*weight{}, lossLimit(groups), medianSteal(groups)
 	for _, group := range groups {
 		var mean, most, positive float64
 		n := float64(len(group))
@@ -74,19 +77,21 @@ func (b *Balancer) Observe(groups [][]Usage) (lossy []string) {
 			if math.Abs(headroom-w.headroom) > 2*weightStep || headroom == minHeadroom {
 				w.headroom = headroom
 			}
-			next, others := w.exact+weightGain*(mean-u.CPU), (mean*n-u.CPU)/(n-1)
+			others := (mean*n - u.CPU) / (n - 1)
+			part := targetPart(u.Steal-usualSteal, others)
+			next := w.exact + weightGain*(part*mean-u.CPU)
 			if zone := zones[u.Zone]; roomy {
-				next = w.exact + weightGain*(zone.cpu-u.CPU) + (1-zone.weight)*relaxGain
+				next = w.exact + weightGain*(part*zone.cpu-u.CPU) + (1-zone.weight)*relaxGain
 			}
 			switch {
 			case n > 1 && u.Loss > tooLossy && others*(1+callsShare/(n-1)) < maxOthersCPU:
 				next, w.lossy = minWeight, true
 			case n > 1 && u.CPU >= saturatedCPU && others < maxOthersCPU:
 				next = min(next, w.exact-saturatedGain*(saturatedCPU-others)*(saturatedCPU-others))
-			case most < lightLoadCPU:
+			case most < lightLoadCPU && part == 1:
 				next = w.exact + (1-w.exact)*relaxGain
 			case next < 0:
-				next = min(w.exact+negativeWeightGain*(max(mean, forwardAboveCPU)-u.CPU), 0)
+				next = min(w.exact+negativeWeightGain*(part*max(mean, forwardAboveCPU)-u.CPU), 0)
 			}
 			w.exact, machines[u.Machine] = min(max(next, minWeight), maxWeight), w
 			positive += max(w.exact, 0)
@@ -145,6 +150,24 @@ func (b *Balancer) SlowStart(machine string) {
 	if b.machines != nil {
 		b.machines[machine] = new(weight)
 	}
+}
+
+// targetPart returns the part of the others' CPU use that a machine should have, given its steal beyond the usual.
+// It goes back to 1 as the others run out of room, since a slow answer is better than none.
+func targetPart(steal, others float64) float64 {
+	if steal <= stealNoise || !(others < maxOthersCPU) { // A machine that is alone has NaN.
+		return 1
+	}
+	room := min((maxOthersCPU-others)/(maxOthersCPU-roomyCPU), 1)
+	return 1 / (1 + stealPenalty*room*(steal-stealNoise))
+}
+
+func medianSteal(groups [][]Usage) float64 {
+	all := slices.SortedFunc(slices.Values(slices.Concat(groups...)), func(a, b Usage) int { return cmp.Compare(a.Steal, b.Steal) })
+	if len(all) == 0 {
+		return 0
+	}
+	return all[(len(all)-1)/2].Steal
 }
 
 // lossLimit returns the loss above which a machine stands out. A lossy machine's partners

@@ -10,6 +10,16 @@ import (
 type Ticks struct {
 	Cores     int
 	Idle, All uint64
+	// Stolen is the part of the rest in which they had work, but a hypervisor ran something else.
+	Stolen uint64
+}
+
+// StolenSince returns the stolen part of the time since before, or 0 if that is not known.
+func (t Ticks) StolenSince(before Ticks) float64 {
+	if before.All == 0 || t.All <= before.All || t.Stolen < before.Stolen {
+		return 0
+	}
+	return float64(t.Stolen-before.Stolen) / float64(t.All-before.All)
 }
 
 // IdleSince returns the idle part of the time since before, or 1 if that is not known.
@@ -39,6 +49,8 @@ func parse(stat []byte, ours func(core int) bool) (t Ticks) {
 			if n, err := strconv.ParseUint(string(field), 10, 48); err == nil && column <= steal {
 				if t.All += n; column == idle || column == iowait {
 					t.Idle += n
+				} else if column == steal {
+					t.Stolen += n
 				}
 			}
 			column++

@@ -11,11 +11,14 @@ intr 1 2 3 4 5 6 7 8
 
 func TestOnlyOurCoresCount(t *testing.T) {
 	got := parse([]byte(stat), func(core int) bool { return core != 0 })
-	if want := (Ticks{Cores: 2, Idle: 990, All: 1440}); got != want {
+	if want := (Ticks{Cores: 2, Idle: 990, All: 1440, Stolen: 4}); got != want {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 	if idle := got.IdleSince(Ticks{Idle: 980, All: 1400}); idle != 0.25 {
 		t.Errorf("10 ticks of 40 were idle, not %v", idle)
+	}
+	if stolen := got.StolenSince(Ticks{Idle: 980, All: 1400, Stolen: 2}); stolen != 0.05 {
+		t.Errorf("2 ticks of 40 were stolen, not %v", stolen)
 	}
 }
 

@@ -19,6 +19,8 @@ type Report struct {
 	// their cores that was not idle.
 	OwnCPU time.Duration `cbor:",omitempty"`
 	Busy   float32       `cbor:",omitempty"`
+	// Stolen is the share that a hypervisor withheld. Busy includes it.
+	Stolen float32 `cbor:",omitempty"`
 	// Usage divides the CPU between the node and the versions. A node of v0.8.0 sends none.
 	Usage Usage `cbor:",omitempty"`
 	// NoStore says that the node cannot reach some shard.

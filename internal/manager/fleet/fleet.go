@@ -44,6 +44,8 @@ type Node struct {
 	link *Link
 	// packets holds fading sums of its reports' datagrams and segments.
 	packets [2]control.Packets
+	// busy and stolen are fading sums of its reports' seconds.
+	busy, stolen float64
 }
 
 // Find returns the node's status for a version, or the zero value.

@@ -142,6 +142,7 @@ func (l *Link) Measure(report control.Report) {
 		l.node.CPU = report.CPU.Seconds() / report.Elapsed.Seconds() / l.node.Machine.Cores
 		l.node.Loss = float64(report.Loss)
 		l.node.notePackets(report)
+		l.node.noteSteal(report)
 	}
 }
 
