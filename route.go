@@ -88,6 +88,18 @@ func RequireKey() RouteOption {
 	return RouteOption{func(r *decl.Route) { r.RequiresKey = true }}
 }
 
+// Critical has a route's requests served before all others in an overload. They are refused only
+// if the critical routes alone ask for more than the cluster can do.
+func Critical() RouteOption {
+	return RouteOption{func(r *decl.Route) { r.Priority = 1 }}
+}
+
+// Sheddable has a route's requests refused before any others in an overload. They get
+// only the capacity that the other routes leave, so a crowd on the route delays no other.
+func Sheddable() RouteOption {
+	return RouteOption{func(r *decl.Route) { r.Priority = -1 }}
+}
+
 // requiringKey enforces RequireKey behind a gateway that does not know of it.
 func requiringKey(route control.Route, handler http.Handler) http.Handler {
 	if !route.RequiresKey {

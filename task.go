@@ -105,6 +105,9 @@ func (o RouteOption) applyToTask(m *decl.Module, k *task.Kind) {
 	if r.KeyParam != "" {
 		m.Problemf("task %s: KeyParam is an option of a route", k.Name)
 	}
+	if r.Priority != 0 {
+		m.Problemf("task %s: Critical and Sheddable are options of a route", k.Name)
+	}
 	if r.RequiresKey {
 		m.Problemf("task %s: RequireKey is an option of a route", k.Name)
 	}

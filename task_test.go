@@ -215,6 +215,7 @@ func TestMistakesInATaskStopTheProgram(t *testing.T) {
 		"Concurrency(0)":        placewell.BindTask(nightly, run, placewell.Concurrency(0)),
 		"Timeout(25h":           placewell.BindTask(nightly, run, placewell.Timeout(25*time.Hour)),
 		"option of a route":     placewell.BindTask(nightly, run, placewell.KeyParam("id")),
+		"Sheddable are options": placewell.BindTask(nightly, run, placewell.Critical()),
 		"RequireKey is an":      placewell.BindTask(nightly, run, placewell.RequireKey()),
 		"Task did not make":     placewell.BindTask(placewell.TaskContract[time.Time]{}, run),
 		"five fields":           placewell.BindCron(nightly, "@daily", "UTC", run),

@@ -135,6 +135,9 @@ func (w *Workload) link() error {
 		if r.Method = g.methods[r.Entry]; r.Method == nil {
 			return fmt.Errorf("route %s enters at %q, but there is no such method", r.Name, r.Entry)
 		}
+		if r.Priority != "" && r.Priority != Critical && r.Priority != Sheddable {
+			return fmt.Errorf("route %s has the priority %q, which is neither %s nor %s", r.Name, r.Priority, Critical, Sheddable)
+		}
 		r.Index, r.Wait = i, Millis(min(g.sizes[r.Method].waitMS, float64(24*time.Hour/time.Millisecond)))
 	}
 	return nil

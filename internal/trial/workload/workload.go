@@ -83,12 +83,17 @@ type Call struct {
 	Percent int     `json:"-"`
 }
 
+// The priorities that a route may have.
+const Critical, Sheddable = "critical", "sheddable"
+
 // Route is one kind of request.
 type Route struct {
 	Name   string `json:"name"`
 	Entry  string `json:"entry"`
 	Keyed  bool   `json:"keyed"`
 	Atomic bool   `json:"atomic"`
+	// Priority is Critical, Sheddable or empty.
+	Priority string `json:"priority"`
 
 	Method *Method `json:"-"`
 	// Index is its place in Workload.Routes.

@@ -69,6 +69,7 @@ func TestBadFilesNameTheCause(t *testing.T) {
 		{`"memory_mib": 4`, `"max_share": 10`, "max_share is 10"},
 		{`"op": "add"`, `"op": "drop"`, "one of read, add"},
 		{`"op": "add"`, `"op": "put"`, "must be by id"},
+		{`"keyed": true`, `"priority": "high"`, "neither critical nor sheddable"},
 		{`"entry": "a.f"`, `"entry": "f"`, "no such method"},
 		{`{"r": 1}`, `{"q": 1}`, `phases[0]: mix names "q"`},
 		{`{"r": 1}`, `{}`, "no route a weight"},
