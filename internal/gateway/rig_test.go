@@ -47,6 +47,8 @@ type rig struct {
 	changes atomic.Int32
 	// refusals is how many more requests the processes refuse. A process is tried twice.
 	refusals atomic.Int32
+	// decision is that of each request to an Atomic route.
+	decision kv.Decision
 	// processStore is nil unless claims overlap their requests.
 	processStore kv.Store
 }
@@ -111,7 +113,7 @@ func (r *rig) add(number control.Version, handler http.HandlerFunc) {
 		}
 		r.runs.Add(1)
 		if x.Atomic() {
-			x.Decision = ledger.AppendDecision(nil, r.store, &kv.Decision{})
+			x.Decision = ledger.AppendDecision(nil, r.store, &r.decision)
 		}
 		defer func() {
 			if p := recover(); p != nil {

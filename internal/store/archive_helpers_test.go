@@ -128,11 +128,15 @@ func (r *rounds) run(count int) {
 	for want := len(r.committed) + count; len(r.committed) < want; {
 		x := beginIn(r.t, r.client, len(r.committed)*7919%kv.Slots)
 		var err error
-		for _, key := range roundKeys() {
-			err = errors.Join(err, x.tryPut(key, fmt.Sprint(len(r.committed)+1)))
+		for i, key := range roundKeys() {
+			if value := fmt.Sprint(len(r.committed) + 1); len(r.committed)%2 == 1 && i < kv.MaxRiders/2 {
+				x.deferPut(value, key)
+			} else {
+				err = errors.Join(err, x.tryPut(key, value))
+			}
 		}
 		if err == nil {
-			err = x.commit()
+			err = x.finish()
 		}
 		if errors.Is(err, kv.ErrAborted) {
 			continue // On a starved host it may outlast its time, and it has then written nothing.

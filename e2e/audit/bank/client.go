@@ -125,6 +125,10 @@ func (c *Clients) draw() []Order {
 		o.Decline = random.IntN(2) == 0
 		add(Give, key(2), amount)
 		add(Insert, receipt, 0)
+		if o.ID%2 == 0 { // These go with the commit, and often to other shards.
+			add(Give, "late-"+key(8), 1)
+			add(Give, "late-"+key(8), 2)
+		}
 	default:
 		add(Take, key(2), amount)
 		add(pick(Take, Give), key(2), 1)

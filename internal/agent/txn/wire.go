@@ -68,7 +68,9 @@ func (s *Scope) AppendReport(reply []byte) []byte {
 	start := len(reply)
 	reply = appendError(appendError(reply, s.broken), s.failed)
 	reply = field.AppendUints(reply, field.Flags(s.wrote, s.waited), uint64(s.bytes), s.instant())
-	made := slices.DeleteFunc(slices.Clone(s.borrowed), func(w borrowedWrite) bool { return s.placeOfDeferred(w.key) >= 0 })
+	made := slices.DeleteFunc(slices.Clone(s.borrowed), func(b borrowedWrite) bool {
+		return slices.ContainsFunc(s.deferred, func(w deferredWrite) bool { return w.scope == b.scope }) // A later write may have its key.
+	})
 	reply = field.AppendUints(reply, uint64(len(made)))
 	for _, w := range made {
 		reply = appendError(w.key.Append(reply), w.scope.failed)

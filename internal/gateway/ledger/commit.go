@@ -34,8 +34,11 @@ func (l *Ledger) Commit(a *Attempt, decision []byte, version uint64, answer []by
 	}
 	a.settle(version, answer, links...)
 	d.Version, d.Writes = version, []kv.Write{a.next()}
-	if a.answerPosted && l.readDecision(ctx, a) == nil {
-		return nil // Only the receipt was late, as all are when a shard stalls.
+	if a.answerPosted {
+		// Perhaps only a receipt was late, as all are when a shard stalls. A Get would queue for a staged commit's lock on the claim.
+		if r, err := kv.Peek(ctx, l.store, a.key); err == nil && a.commitError(r, outcome.ErrUnknown) == nil {
+			return nil
+		}
 	}
 	if err = l.commit(ctx, a, &d); err == nil || errors.Is(err, ErrWriteFailed) {
 		return err

@@ -163,19 +163,30 @@ func (t Txn) resume(ctx context.Context, s Store, d *Decision, writes []Lock, re
 	case err == nil && verdict.Fate == Open && unverified == nil:
 		return false, missing, nil
 	}
-	t.GiveUp(ctx, s, d.AllKeys())
 	cause := cmp.Or(err, unverified, ErrAborted)
 	// A write that seems to be missing may have been committed and resolved, so only these prove an abort.
 	if refused || err == nil && verdict.Fate == Open {
-		return false, nil, outcome.Refused("%s", cause.Error())
+		t.GiveUp(ctx, s, d.AllKeys())
+		return false, nil, asRefusal(cause)
 	}
 	return false, nil, outcome.Unknown("%s", cause.Error())
 }
 
-// verify sets the Fate of each deferred write that has none: Apply if its lock is there, and Drop once it has been barred.
+// asRefusal keeps only the text of a cause that is no refusal.
+func asRefusal(cause error) error {
+	if errors.Is(cause, outcome.ErrRefused) {
+		return cause
+	}
+	return outcome.Refused("%s", cause.Error())
+}
+
+// verify learns the fate of each deferred write that has none.
 func verify(ctx context.Context, s Store, writes []Lock) error {
 	asked := slices.DeleteFunc(slices.Clone(writes), Lock.hasEnded)
-	fates, err := scatter(ctx, s, StepVerify, asked, Lock.place)
+	for i := range asked {
+		asked[i].Fate = Staged
+	}
+	fates, err := Resolve(ctx, s, asked)
 	for i := range writes {
 		if !writes[i].hasEnded() {
 			writes[i].Fate, fates = fates[0], fates[1:]
@@ -184,20 +195,22 @@ func verify(ctx context.Context, s Store, writes []Lock) error {
 	return err
 }
 
-// decideStaged has the deciding shards record what became of staged commits. It is given all the writes that each names.
-func decideStaged(ctx context.Context, s Store, writes []Lock) error {
-	err := verify(ctx, s, writes)
+// decideStaged has the deciding shards record what became of the staged commits among some locks, given what Resolve has found.
+func decideStaged(ctx context.Context, s Store, locks []Lock, found []Fate) error {
 	var verdicts []Lock
-	for i, l := range writes {
-		if i == 0 || l.Txn != writes[i-1].Txn {
+	for i, l := range locks {
+		if l.Fate != Staged {
+			continue
+		}
+		if len(verdicts) == 0 || verdicts[len(verdicts)-1].Txn != l.Txn {
 			verdicts = append(verdicts, Lock{Txn: l.Txn, Key: l.Txn.Key(), Fate: Apply})
 		}
-		if verdict := &verdicts[len(verdicts)-1]; verdict.Fate != Drop && l.Fate != Apply {
-			verdict.Fate = l.Fate
+		if verdict := &verdicts[len(verdicts)-1]; verdict.Fate != Drop && found[i] != Apply {
+			verdict.Fate = found[i]
 		}
 	}
-	_, decideErr := scatter(ctx, s, StepDecide, slices.DeleteFunc(verdicts, func(l Lock) bool { return !l.hasEnded() }), Lock.home)
-	return cmp.Or(err, decideErr)
+	_, err := scatter(ctx, s, StepDecide, slices.DeleteFunc(verdicts, func(l Lock) bool { return !l.hasEnded() }), Lock.home)
+	return err
 }
 
 // ShareAShard reports whether some writes probably lie on one shard.

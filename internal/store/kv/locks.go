@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -12,6 +14,9 @@ import (
 
 // MaxLocks is the most locks that one step names.
 const MaxLocks = 512
+
+// decideAfter is how long Conclude waits for every shard before it decides the staged commits that it can.
+const decideAfter = 20 * time.Millisecond
 
 // A Lock is a transaction's intent on a record, or its hold on a counter. With the transaction's own Key, it stands for its row.
 type Lock struct {
@@ -33,7 +38,7 @@ const (
 	Apply               // it has committed
 	Drop                // it has aborted, or the lock has been resolved since it was seen
 	Suspect             // it is pending, wounded and waiting; only an answer has this
-	Staged              // it may have committed, and the deciding shard is finding out; only an answer has this
+	Staged              // it may have committed, and the deciding shard is finding out
 )
 
 func (l Lock) hasEnded() bool { return l.Fate == Apply || l.Fate == Drop }
@@ -52,6 +57,7 @@ func Ask(ctx context.Context, s Store, locks []Lock) error {
 }
 
 // Resolve applies or drops locks, as their fates say, and is harmless to repeat. It returns Unheard for each that may remain.
+// A lock that is Staged is only looked for. That gives Apply if it is there, and Drop once its deferred write has been barred.
 func Resolve(ctx context.Context, s Store, locks []Lock) ([]Fate, error) {
 	return scatter(ctx, s, StepResolve, locks, Lock.place)
 }
@@ -59,23 +65,12 @@ func Resolve(ctx context.Context, s Store, locks []Lock) ([]Fate, error) {
 // Conclude resolves locks of transactions that have ended, and then deletes the decisions whose locks are all
 // gone. It also has those that are Staged decided. The locks of one decision must all be given, one after another.
 func Conclude(ctx context.Context, s Store, locks []Lock) error {
-	var ended, staged []Lock
-	for _, l := range locks {
-		if l.Fate == Staged {
-			staged = append(staged, Lock{Txn: l.Txn, Key: l.Key})
-		} else {
-			ended = append(ended, l)
-		}
-	}
-	var both errgroup.Group
-	if len(staged) > 0 {
-		both.Go(func() error { return decideStaged(ctx, s, staged) })
-	}
-	return cmp.Or(concludeEnded(ctx, s, ended), both.Wait())
-}
-
-func concludeEnded(ctx context.Context, s Store, locks []Lock) error {
-	fates, err := Resolve(ctx, s, locks)
+	answers := &answers{fates: make([]Fate, len(locks))}
+	// A shard that is slow or down must not hold up the staged commits that do not name it.
+	early := time.AfterFunc(decideAfter, func() { _ = decideStaged(ctx, s, locks, answers.soFar()) })
+	err := answers.gather(ctx, s, StepResolve, locks, Lock.place)
+	early.Stop()
+	fates := answers.soFar()
 	keep := map[Txn]bool{}
 	for i, l := range locks {
 		if fates[i] == Unheard {
@@ -88,8 +83,10 @@ func concludeEnded(ctx context.Context, s Store, locks []Lock) error {
 			decisions = append(decisions, Lock{Txn: l.Txn, Key: l.Txn.Key(), Fate: Apply})
 		}
 	}
+	var staged errgroup.Group
+	staged.Go(func() error { return decideStaged(ctx, s, locks, fates) })
 	_, deleteErr := Resolve(ctx, s, decisions)
-	return cmp.Or(err, deleteErr)
+	return cmp.Or(err, deleteErr, staged.Wait())
 }
 
 // Clear asks about locks, as Ask does, and resolves those whose transactions have ended.
@@ -100,15 +97,32 @@ func Clear(ctx context.Context, s Store, locks []Lock) error {
 	return cmp.Or(err, resolveErr)
 }
 
+// answers are those to one step for each of several shards.
+type answers struct {
+	mu    sync.Mutex
+	fates []Fate
+}
+
+func (a *answers) soFar() []Fate {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return slices.Clone(a.fates)
+}
+
 // scatter sends each lock to the owner of its place, with one step for many, and returns the owners' answers.
 // A step is routed by its first lock. The shard passes over any other whose slot has moved, which is then sent again.
 func scatter(ctx context.Context, s Store, kind StepKind, locks []Lock, place func(Lock) Key) ([]Fate, error) {
+	a := &answers{fates: make([]Fate, len(locks))}
+	return a.fates, a.gather(ctx, s, kind, locks, place)
+}
+
+// gather is scatter for a caller that may read the answers meanwhile.
+func (a *answers) gather(ctx context.Context, s Store, kind StepKind, locks []Lock, place func(Lock) Key) error {
 	groups := map[uint8][]int{}
 	for i, l := range locks {
 		owner := LikelyOwner(s, place(l).Slot())
 		groups[owner] = append(groups[owner], i)
 	}
-	fates := make([]Fate, len(locks))
 	var all errgroup.Group
 	for _, left := range groups {
 		all.Go(func() error {
@@ -121,15 +135,17 @@ func scatter(ctx context.Context, s Store, kind StepKind, locks []Lock, place fu
 				if err != nil {
 					return err
 				}
+				a.mu.Lock()
 				for i, fate := range answer.Value {
-					fates[left[i]] = Fate(fate)
+					a.fates[left[i]] = Fate(fate)
 				}
-				left = slices.DeleteFunc(left, func(i int) bool { return fates[i] != Unheard })
+				left = slices.DeleteFunc(left, func(i int) bool { return a.fates[i] != Unheard })
+				a.mu.Unlock()
 			}
 			return nil
 		})
 	}
-	return fates, all.Wait()
+	return all.Wait()
 }
 
 // AppendLocks appends the encoding of at most MaxLocks locks.

@@ -62,7 +62,6 @@ const (
 	StepAbort
 	StepAsk
 	StepResolve
-	StepVerify // looks for deferred writes, and bars those that are missing
 	StepDecide // commits or withdraws staged commits
 	StepApply  // makes deferred writes
 	StepFinish // does so too, and commits or stages the commit

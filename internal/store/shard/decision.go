@@ -210,11 +210,13 @@ func (b *Batch) ask(l kv.Lock, knowsStaged bool) kv.Fate {
 	return kv.Open
 }
 
-// obey resolves one lock of a kv.StepResolve, or deletes a decision.
+// obey resolves one lock of a kv.StepResolve, or looks for a deferred write, or deletes a decision.
 func (b *Batch) obey(l kv.Lock) kv.Fate {
 	switch {
 	case !b.serves(l.Key.Slot()) || !b.Room():
 		return kv.Unheard
+	case l.Fate == kv.Staged:
+		return b.verify(l)
 	case l.Key.Space == kv.TxnSpace:
 		b.set(recordKey(l.Key), nil)
 	default:

@@ -10,24 +10,49 @@ import (
 // These are the shard's halves of the steps in kv/finish.go. A staged row has no expiry, outlasts a generation, and cannot be
 // aborted, since its client may have been told that it has committed. Only decideStaged replaces it.
 
-// barSpace has a row for each slot in which a deferred write has been barred. It holds the latest Born of any such write's
-// transaction, and bars the deferred writes of all that are no younger. Those are then made as ordinary ones, so a bar needs no
-// end, and no clock matters for safety. The row moves with its slot.
+// barSpace has a row for each slot in which a deferred write has been barred, and that row moves with its slot.
+// A write that is barred is then made as an ordinary one, so a bar needs no end, and may cover other transactions too.
 const barSpace = "@bar"
+
+// namedBars is how many transactions such a row names. It bars all that are no younger than those that it has dropped.
+const namedBars = 16
+
+// A barred is the value of such a row. No clock matters for safety, since through only rises.
+type barred struct {
+	// through is one more than the latest Born that it bars, or 0.
+	through uint64
+	named   []kv.Txn
+}
 
 func barKey(slot int) string { return recordKey(kv.Pin(barSpace, slot, "")) }
 
+func (v *View) barredIn(slot int) (bars barred) {
+	in := field.Read(v.stored(barKey(slot)).value)
+	for bars.through = in.Uint(); in.More(); {
+		bars.named = append(bars.named, kv.ReadTxn(&in))
+	}
+	return bars
+}
+
 func (v *View) isBarred(t kv.Txn, slot int) bool {
-	s := v.stored(barKey(slot))
-	in := field.Read(s.value)
-	return t.ID != 0 && s.revision != 0 && t.Born <= in.Uint()
+	bars := v.barredIn(slot)
+	return t.ID != 0 && t.Born < bars.through || slices.Contains(bars.named, t)
 }
 
 func (b *Batch) bar(t kv.Txn, slot int) {
-	if !b.isBarred(t, slot) {
-		row := stored{revision: 1, value: field.AppendUints(nil, t.Born)}
-		b.set(barKey(slot), row.encode())
+	if b.isBarred(t, slot) {
+		return
 	}
+	bars := b.barredIn(slot)
+	bars.named = append(bars.named, t)
+	if slices.SortFunc(bars.named, kv.Txn.Compare); len(bars.named) > namedBars {
+		bars.through, bars.named = bars.named[0].Born+1, bars.named[1:]
+	}
+	row := stored{revision: 1, value: field.AppendUints(nil, bars.through)}
+	for _, named := range bars.named {
+		row.value = named.Append(row.value)
+	}
+	b.set(barKey(slot), row.encode())
 }
 
 // fits reports whether a deferred write can be made now, whatever becomes of the other open transactions.
@@ -107,12 +132,9 @@ func (b *Batch) finish(step *kv.Step, s *session) kv.Answer {
 	return kv.Answer{Record: kv.Record{Revision: 1}}
 }
 
-// verify answers for one lock of a kv.StepVerify.
+// verify looks for a deferred write, and bars it if it is missing.
 func (b *Batch) verify(l kv.Lock) kv.Fate {
-	switch {
-	case !b.serves(l.Key.Slot()):
-		return kv.Unheard
-	case b.holds(l.Txn, l.Key):
+	if b.holds(l.Txn, l.Key) {
 		return kv.Apply
 	}
 	b.bar(l.Txn, l.Key.Slot())

@@ -117,7 +117,7 @@ func (v *View) readStep(k kv.Key, step *kv.Step) (answer kv.Answer) {
 
 // step answers a step that may change something, once its slot, version and holder have passed.
 func (b *Batch) step(r *kv.Request, s *session) (answer kv.Answer) {
-	if b.head.format < txnFormat || r.Step.Kind >= kv.StepVerify && b.head.format < kv.FinishFormat {
+	if b.head.format < txnFormat || r.Step.Kind >= kv.StepDecide && b.head.format < kv.FinishFormat {
 		return kv.Answer{Status: kv.OldFormat}
 	}
 	b.head.used, b.Transacted = true, true
@@ -146,8 +146,6 @@ func (b *Batch) step(r *kv.Request, s *session) (answer kv.Answer) {
 		answer.Status = b.abort(step)
 	case kv.StepAsk:
 		answer.Value = fates(step.Locks, func(l kv.Lock) kv.Fate { return b.ask(l, step.Number != 0) })
-	case kv.StepVerify:
-		answer.Value = fates(step.Locks, b.verify)
 	case kv.StepDecide:
 		answer.Value = fates(step.Locks, b.decideStaged)
 	case kv.StepApply:

@@ -62,8 +62,8 @@ func finish(ctx context.Context, s kv.Store, t kv.Txn, d kv.Decision, luck uint6
 		return t.Commit(ctx, s, d)
 	}
 	try := t.Finish
-	if luck%3 > 0 {
-		if postLegs(ctx, s, t.Legs(s, &d), luck/3) {
+	if legs := t.Legs(s, &d); luck%3 > 0 && legs != nil {
+		if postLegs(ctx, s, legs, luck/3) {
 			return nil
 		}
 		try = t.Resume
@@ -120,7 +120,7 @@ func TestDeferredWriteMutants(t *testing.T) {
 	for name, m := range map[string]struct{ file, right, wrong string }{
 		"a missing write is not barred":       {"shard/finish.go", "b.bar(l.Txn, l.Key.Slot())", ""},
 		"a late commit may still be staged":   {"shard/finish.go", "b.isBarred(t, t.Slot) || ", ""},
-		"a bar spares its own transaction":    {"shard/finish.go", "t.Born <= in.Uint()", "t.Born < in.Uint()"},
+		"a bar has no effect":                 {"shard/finish.go", " || slices.Contains(bars.named, t)", ""},
 		"a staged commit leaves the claim":    {"shard/finish.go", "Kind: kv.StepLock, Txn: t}}) //", "Kind: kv.StepLock}}) //"},
 		"a staged commit needs no pending":    {"shard/finish.go", "status != kv.OK {", "status == kv.Lost {"},
 		"a deferred write passes an intent":   {"shard/finish.go", "!b.hasLocks(r.Key) && ", ""},
@@ -128,7 +128,7 @@ func TestDeferredWriteMutants(t *testing.T) {
 		"a deferred write lands elsewhere":    {"shard/finish.go", "!b.serves(slot) || ", ""},
 		"a staged commit can be aborted":      {"shard/decision.go", "case staged:\n\t\treturn kv.Blocked\n", ""},
 		"the hunt passes over staged commits": {"shard/decision.go", " || d.stage == staged {", " {"},
-		"the last write decides for all":      {"kv/finish.go", "verdict.Fate != Drop && l.Fate != Apply", "true"},
+		"the last write decides for all":      {"kv/finish.go", "verdict.Fate != Drop && found[i] != Apply", "true"},
 		"a write in doubt counts as made":     {"kv/finish.go", " && !slices.Contains(fates, Unheard)", ""},
 		"an ended transaction has aborted":    {"kv/finish.go", "refused || err == nil && verdict.Fate == Open", "refused || err == nil"},
 		"deferred writes have no tickets":     {"kv/step.go", " || s.Defers()\n", "\n"},

@@ -38,7 +38,7 @@ inline commit() {
 	answered = !restored
 }
 
-/* StepVerify for one key. */
+/* StepResolve of one lock that is Staged. */
 inline verify(i, found) {
 	atomic {
 		found = held[i] > 0;
