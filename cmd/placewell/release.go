@@ -50,7 +50,7 @@ this host, since it is run here to list its modules.`,
 	d := rolloutFlags(cmd)
 	fieldFlags(cmd, d)
 	cmd.Flags().StringArrayVar(&d.Exempt, "expect-change", nil,
-		"a route's `pattern` whose errors or latency are meant to change, or signal:NAME, job:NAME, task:NAME or background:MODULE; may be repeated")
+		"a route's `pattern` or a field, such as answer:cents, that is meant to change, or memory, signal:NAME, job:NAME, task:NAME or background:MODULE; may be repeated")
 	// An urgent deploy gets through a fleet that is overloaded, at a cost to its requests. That is why it
 	// is off. Give it when the new version is the cure for the overload (journal/background-budget.md).
 	cmd.Flags().BoolVar(&d.Urgent, "urgent", false, "do not wait for room in a busy or overloaded fleet; requests may be slowed or refused")

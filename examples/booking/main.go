@@ -6,6 +6,9 @@
 //	for what in space/lisbon space/santos credit/ada; do curl -X POST -H "Idempotency-Key: $what" localhost:8080/$what/1000; done
 //	curl -H 'Idempotency-Key: trip-1' -d '{"Customer":"ada","Sailings":["lisbon","santos"],"TEU":2}' localhost:8080/bookings
 //
+// Those three modules are Contained. So a deploy first tries the new version on copies of real bookings, and
+// drops one that would charge another fare (docs/trying-releases.md).
+//
 // booking.go has the booking. This file declares the program, and adds an office that supplies the space and
 // the credit, mails confirmations and records cargo at the gate.
 package main
@@ -35,11 +38,11 @@ type (
 )
 
 var modules = []placewell.Module{
-	placewell.Define("desk", placewell.New[desk],
+	placewell.Define("desk", placewell.New[desk], placewell.Contained(),
 		placewell.Route("POST /bookings", (*desk).book, placewell.RequireKey(), placewell.Atomic()),
 		placewell.BindTask(expire, (*desk).expire, placewell.Atomic(), placewell.Retries(20))),
-	placewell.Define("inventory", placewell.New[inventory], placewell.Bind(reserve, (*inventory).reserve)),
-	placewell.Define("billing", placewell.New[billing], placewell.Bind(debit, (*billing).debit)),
+	placewell.Define("inventory", placewell.New[inventory], placewell.Contained(), placewell.Bind(reserve, (*inventory).reserve)),
+	placewell.Define("billing", placewell.New[billing], placewell.Contained(), placewell.Bind(debit, (*billing).debit)),
 	placewell.Define("office", placewell.New[office],
 		placewell.BindTask(confirm, (*office).confirm, placewell.Retries(20)),
 		placewell.Route("POST /gate/{id}", (*office).gateIn),

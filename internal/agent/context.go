@@ -75,6 +75,9 @@ func OlderVersionsGone(ctx context.Context) bool {
 // Logger returns the default logger, with the version, module and request of ctx.
 func Logger(ctx context.Context) *slog.Logger {
 	if f := frameOf(ctx); f != nil {
+		if store := f.scope.agent.scratch(); store != nil && store.Stopped() {
+			return slog.New(slog.DiscardHandler) // The errors that follow are the runtime's doing.
+		}
 		logger := f.scope.agent.logger(f.versionState(), f.at.Node.Module)
 		if id := RequestID(f); id != "" {
 			return logger.With("request_id", id)

@@ -252,7 +252,7 @@ func (r *leaderState) history() []admin.Rollout {
 			SettingsPending: settingsPending(each), Verdict: each.Verdict, Evidence: each.Evidence, Undone: each.Undone,
 			State: each.Phase.String(), Reason: each.Reason, MaxHoldMS: each.MaxHold.Seconds() * 1000,
 			Requested: each.Requested, Started: each.Started, Cut: each.Cut, Ended: each.Ended,
-			Drained: each.Drained, Retired: each.Retired, Gone: each.Gone, Regression: each.Regression, Phases: r.phasesOf(each.Version),
+			Drained: each.Drained, Retired: each.Retired, Gone: each.Gone, Regression: each.Regression, Tried: each.Tried, Phases: r.phasesOf(each.Version),
 		}
 		if each.Rollback {
 			history[i].Restores = cmp.Or(each.Target, each.Build.Origin)

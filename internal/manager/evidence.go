@@ -11,6 +11,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/manager/judge"
+	"github.com/placewell/placewell/internal/manager/mirroring"
 )
 
 // This file puts what nodes and operators say in the judge's terms.
@@ -37,12 +38,13 @@ func (r *leaderState) checkExempt(names []string, program control.Program) error
 	}
 	for _, name := range names {
 		kind, rest, _ := strings.Cut(name, ":")
-		known := rest != "" && (kind == "signal" || kind == "job" || kind == "task") ||
+		pattern, _ := mirroring.SplitExpected(name)
+		known := name == "memory" || control.IsField(name) || rest != "" && (kind == "signal" || kind == "job" || kind == "task") ||
 			kind == "background" && slices.ContainsFunc(program.Modules, func(m control.Module) bool { return m.Name == rest }) ||
-			slices.ContainsFunc(routes, func(route control.Route) bool { return judge.SameRoute(route.Pattern, name) })
+			slices.ContainsFunc(routes, func(route control.Route) bool { return judge.SameRoute(route.Pattern, pattern) })
 		if !known || len(name) > maxNote {
 			return fmt.Errorf("cannot expect a change in %.100q: give the whole pattern of a route of this version or of the one that serves, "+
-				"or signal:NAME, job:NAME, task:NAME or background:MODULE", name)
+				"a field that a dropped deploy has named, memory, or signal:NAME, job:NAME, task:NAME or background:MODULE", name)
 		}
 	}
 	return nil

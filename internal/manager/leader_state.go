@@ -63,6 +63,7 @@ type leaderState struct {
 	inventory  *machineInventory
 	traffic    traffic.Meter
 	judging    judging
+	mirror     mirrorWatch
 	controls   atomic.Pointer[admin.Controls]
 	secrets    atomic.Pointer[admin.Secrets]
 	evacuation atomic.Pointer[evacuation.Plan]

@@ -43,6 +43,7 @@ func (m *manager) acceptNode(conn context.Context, _ rpc.Peer) rpc.Handler {
 	control.TellStatus.Handle(mux, within(c.session, (*session).tell))
 	rpc.Op[uint64, cbor.RawMessage](control.WatchOrders).Handle(mux, within(c.session, (*session).watch))
 	control.SendReport.Handle(mux, within(c.session, (*session).report))
+	control.TellMirrored.Handle(mux, within(c.session, (*session).tellMirrored))
 	control.Witnesses.Handle(mux, within(c.session, (*session).witnesses))
 	control.Remind.Handle(mux, within(c.session, (*session).remind))
 	testimony.Op.Handle(mux, within(c.session, (*session).testify))

@@ -181,7 +181,7 @@ func (v *dispatch) orders(node control.Machine, chores assignments) control.Vers
 		orders.Peers, orders.Steering = v.directory.Peers(machine), v.directory.Steering(machine)
 	}
 	if chores.version == orders.Version {
-		orders.Check = slices.Contains(chores.checkers, machine)
+		orders.Check, orders.Mirror = slices.Contains(chores.checkers, machine), chores.mirror
 		if machine == chores.sweeper {
 			orders.Sweep = v.sweeps
 		}

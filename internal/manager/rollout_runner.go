@@ -26,6 +26,8 @@ type assignments struct {
 	// checkers run the program's checks, and sweeper rewrites old records.
 	checkers []string
 	sweeper  string
+	// mirror is for every gateway, and is nil unless the version is being tried on copies of requests.
+	mirror *control.Mirror
 }
 
 // The rolloutRunner gathers facts for the rollout.Driver, and does what it asks.
@@ -63,7 +65,7 @@ func (c *rolloutRunner) pass() time.Duration {
 	if action.Commit != nil {
 		err := c.keepSettings()
 		if err == nil {
-			err = c.advance(action.Commit, nil)
+			err = c.advance(c.noteTried(action.Commit), nil)
 		}
 		if err == nil || c.ctx.Err() != nil {
 			return 0
@@ -105,6 +107,9 @@ func (c *rolloutRunner) observe() rollout.Facts {
 			c.judge.ForRollback()
 		}
 	}
+	if state.Active().Phase != rollout.Starting {
+		c.assigned.mirror = nil
+	}
 	sweeps := state.Data.Sweeps(facts.Version)
 	if state.Active().Phase == 0 && state.Blue.Version == 0 && len(sweeps) == 0 {
 		return facts
@@ -138,6 +143,7 @@ func (c *rolloutRunner) observe() rollout.Facts {
 		if doubt := c.stores.Doubt(state, newest.release.Program.Tables); doubt != "" && state.Active().Phase == rollout.Starting {
 			facts.Ready, facts.Waiting = false, doubt
 		}
+		c.assigned.mirror = c.tryOnCopies(state, newest, len(snapshot.Nodes), &facts)
 	}
 	return facts
 }
@@ -166,7 +172,8 @@ func (c *rolloutRunner) publish(waiting string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	recall := cmp.Or(c.driver.Leases.Recalling(), c.recall)
-	if waiting != c.waiting || recall != c.recall || c.assigned.sweeper != c.assignments.sweeper || !slices.Equal(c.assigned.checkers, c.assignments.checkers) {
+	if waiting != c.waiting || recall != c.recall || c.assigned.mirror != c.assignments.mirror ||
+		c.assigned.sweeper != c.assignments.sweeper || !slices.Equal(c.assigned.checkers, c.assignments.checkers) {
 		c.changed.Ring()
 	}
 	c.waiting, c.assignments, c.recall = waiting, c.assigned, recall

@@ -29,7 +29,6 @@ import (
 	"github.com/placewell/placewell/internal/cluster/enrol"
 	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/cluster/notice"
-	"github.com/placewell/placewell/internal/cluster/probe"
 	"github.com/placewell/placewell/internal/gateway"
 	"github.com/placewell/placewell/internal/gateway/express"
 	"github.com/placewell/placewell/internal/gateway/ledger"
@@ -184,7 +183,6 @@ func Run(ctx context.Context, config Config) error {
 	n.reach = reach.Checker{Dialer: n.dialer, Server: members, Listen: n.supervisor.ListenForPeers, Changed: n.noteReach}
 	blobs.ServeDownloads(members)
 	n.copier.Serve(members)
-	probe.Serve(members, blobs, n.dialer)
 	config.Logs.Serve(members)
 	profiling.Serve(ctx, members)
 	return n.serve(ctx, members)

@@ -36,6 +36,8 @@ const (
 const (
 	usualTime   = 14 * time.Second
 	longestTime = 25 * time.Second
+	// They go on for listingTime after the version has failed, so that its report names the other fields that differ too.
+	listingTime = 3 * time.Second
 	// The gateways' own counts of requests are trusted after settleTime.
 	settleTime = 2 * time.Second
 )
@@ -78,10 +80,10 @@ type Watch struct {
 	routes []route
 	// tallies has the latest of each gateway.
 	tallies map[control.Incarnation]control.MirrorTally
-	// began is when samples were first ordered, and running when their copies were.
-	began, running clock.Time
-	orders         *control.Mirror
-	over           bool
+	// began is when samples were first ordered, running when their copies were, and failed when those first decided against the version.
+	began, running, failed clock.Time
+	orders                 *control.Mirror
+	over                   bool
 }
 
 // A route is one of the old version's.
@@ -176,10 +178,6 @@ func (w *Watch) Step(now clock.Time, facts Facts) Verdict {
 		return Verdict{Failed: w.failure()}
 	}
 	w.addUp()
-	if failure := w.failure(); failure != "" {
-		w.over = true
-		return Verdict{Failed: failure}
-	}
 	if facts.Runnable && w.running == 0 {
 		w.running = now
 		for i := range w.routes {
@@ -191,6 +189,12 @@ func (w *Watch) Step(now clock.Time, facts Facts) Verdict {
 		r := &w.routes[i]
 		r.finished = r.skipped != "" || r.Compared >= r.goal() || r.stopped() >= mostStopped+4*r.Compared
 		waits = waits || w.awaits(now, r, rates[i], facts)
+	}
+	if w.Failed() {
+		if w.failed = cmp.Or(w.failed, now); !waits || now.Sub(w.failed) >= listingTime {
+			w.over = true
+			return Verdict{Failed: w.failure()}
+		}
 	}
 	w.order(rates)
 	if !waits {

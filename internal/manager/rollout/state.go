@@ -120,6 +120,8 @@ type Rollout struct {
 	// Verdict and Evidence are the judge's, and Undone is the rollback that overtook it after its cut.
 	Verdict, Evidence string          `cbor:",omitempty"`
 	Undone            control.Version `cbor:",omitempty"`
+	// Tried says on which routes it was tried on copies of requests. A manager of v0.8.0 drops it, which does no harm.
+	Tried string `cbor:",omitempty"`
 	// Regression says how it did worse after its verdict, unless it was seen to recover.
 	Regression string `cbor:",omitempty"`
 }

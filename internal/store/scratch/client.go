@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
@@ -17,6 +18,7 @@ type Client struct {
 	wire    *wire
 	reading sync.Once
 	ended   chan struct{}
+	stopped atomic.Bool
 
 	mu      sync.Mutex
 	last    uint64
@@ -98,8 +100,12 @@ func (c *Client) List(ctx context.Context, from kv.Listing) (page kv.Page, _ err
 
 // Stop implements Host. It returns once the Store has heard, or the copy is over.
 func (c *Client) Stop(ctx context.Context, cause Cause) {
+	c.stopped.Store(true)
 	_, _ = c.ask(context.WithoutCancel(ctx), opStop, []byte(cause)) // If it fails, nobody awaits the copy's result.
 }
+
+// Stopped reports whether Stop has been called.
+func (c *Client) Stopped() bool { return c.stopped.Load() }
 
 // Get implements kv.Store.
 func (c *Client) Get(ctx context.Context, key kv.Key) (kv.Record, error) {
