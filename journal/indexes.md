@@ -33,6 +33,6 @@ Only a write that turns out to move an entry starts one. So an `Insert` outside 
 
 ## Checks
 
-[The manual](../docs/indexes.md#speed) has the times. A seeded model drives writes, transactions, deploys, rollbacks and expiry over five definitions, and passed 300 seeds.
+[The manual](details/indexes.md#speed) has the times. A seeded model drives writes, transactions, deploys, rollbacks and expiry over five definitions, and passed 300 seeds.
 So did a fill beside writers and readers on a network with faults. The tests caught each of eight sabotages. One of them, a missing check of the record's group, passed
 at first, and got a test of its own. A scenario on both engines adds kills, a new shard, a rollback and a lost shard, and on the embedded one a restore.
