@@ -49,6 +49,7 @@ this host, since it is run here to list its modules.`,
 	traffic := cmd.Flags().String("traffic", "", "a `file` from \"placewell traffic\", for which to make the first layout")
 	d := rolloutFlags(cmd)
 	fieldFlags(cmd, d)
+	marginFlags(cmd, &d.Margins)
 	cmd.Flags().StringArrayVar(&d.Exempt, "expect-change", nil,
 		"a route's `pattern` or a field, such as answer:cents, that is meant to change, or memory, signal:NAME, job:NAME, task:NAME or background:MODULE; may be repeated")
 	// An urgent deploy gets through a fleet that is overloaded, at a cost to its requests. That is why it

@@ -74,10 +74,11 @@ func observeFleet(nodes []fleet.Node, older control.Version, watched *control.Re
 		m := judge.Machine{Name: n.Machine.Name, Up: n.Up, Suspected: suspected[n.Machine.Name]}
 		for _, p := range n.Find(older).Processes {
 			m.OlderExits, before = m.OlderExits+p.Exits, append(before, p.Notices...)
+			m.OlderGrown += p.Grown
 		}
 		for _, p := range n.Find(watched.Version).Processes {
 			m.Exits, m.Kills = m.Exits+p.Exits, m.Kills+p.Crashes-p.Exits-p.FailedStarts
-			m.OutsideKills += p.OutsideKills
+			m.OutsideKills, m.Grown = m.OutsideKills+p.OutsideKills, m.Grown+p.Grown
 			m.Problem, now = cmp.Or(p.Problem, m.Problem), append(now, p.Notices...)
 			for _, running := range p.Running {
 				if m.Up {

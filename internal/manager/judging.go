@@ -48,6 +48,21 @@ func (j *judging) report(machine control.Machine, report control.Report, placers
 	j.judge.Report(clock.Now(), machine.Name, report)
 }
 
+func (j *judging) describe(placers []*placer) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	for _, p := range placers {
+		j.judge.Describe(p.release.Version, patternsOf(p.release))
+	}
+}
+
+func patternsOf(release *control.Release) (patterns []string) {
+	for _, route := range release.Program.Routes {
+		patterns = append(patterns, route.Pattern)
+	}
+	return patterns
+}
+
 // progress returns what the verdict on a rollout waits for, or "".
 func (j *judging) progress(active rollout.Rollout) string {
 	j.mu.Lock()
@@ -125,6 +140,7 @@ func (r *leaderState) judgeOnce() error {
 	state, placers := r.running()
 	j, green := &r.judging, r.watchedRollout(state)
 	var release *control.Release
+	j.describe(placers)
 	for _, p := range placers {
 		if p.release.Version == green.Version {
 			release = p.release
@@ -138,9 +154,7 @@ func (r *leaderState) judgeOnce() error {
 		return r.conclude(green.Version, r.verdictOnTwin(state, green.Version))
 	}
 	watch := judge.Watch{Blue: comparedWith(state, green), Green: green.Version, Length: green.JudgeFor, Exempt: green.Exempt}
-	for _, route := range release.Program.Routes {
-		watch.Routes = append(watch.Routes, route.Pattern)
-	}
+	watch.Routes, watch.Margins = patternsOf(release), green.Margins
 	r.follow(watch)
 	if green.Verdict != "" && time.Since(j.rechecked) < recheckEvery {
 		return nil

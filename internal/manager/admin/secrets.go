@@ -32,7 +32,9 @@ const SecretsKey = records.Key[Secrets]("secrets")
 
 // The limits on secrets. Their total counts the values that running versions still have.
 const (
-	MaxSecrets, MaxSecretBytes, MaxSecretsBytes = 1000, 64 << 10, 1 << 20
+	MaxSecrets      = 1000
+	MaxSecretBytes  = 64 << 10
+	MaxSecretsBytes = 1 << 20
 )
 
 // Secrets holds the values of each secret, oldest first. A version has the latest that was set before it got its number.

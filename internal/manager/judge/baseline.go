@@ -24,22 +24,33 @@ type Baseline struct {
 	// Routes is keyed by routeKey.
 	Routes map[string]Usual
 	// Work has only the signals that came regularly.
-	Work         Work
+	Work Work
+	// HostCost is the nodes' own CPU for each request, in seconds.
+	HostCost     float64 `cbor:",omitempty"`
 	Busy, Steady bool
 }
 
 // Usual is how the old version did on one route. Recent is the end of All, and Last the end of Recent.
 type Usual struct {
 	All, Recent, Last Requests
+	// Bursts is the part of All that was lost in a few slots, as when a host stalls, and RecentBursts that of Recent.
+	Bursts, RecentBursts float64 `cbor:",omitempty"`
 	// LongPolls says that its clients wait long before they give up, if they have at all.
 	LongPolls bool
+	// CPU and InModules are for each request, and Fastest is the latency of the fastest ones. All are in seconds.
+	CPU, InModules Level   `cbor:",omitzero"`
+	Fastest        float64 `cbor:",omitempty"`
 }
 
 func (u *Usual) add(other Usual) {
 	u.All.add(&other.All)
 	u.Recent.add(&other.Recent)
 	u.Last.add(&other.Last)
+	u.Bursts, u.RecentBursts = u.Bursts+other.Bursts, u.RecentBursts+other.RecentBursts
 	u.LongPolls = u.LongPolls || other.LongPolls
+	if other.CPU.Periods > u.CPU.Periods {
+		u.CPU, u.InModules, u.Fastest = other.CPU, other.InModules, other.Fastest
+	}
 }
 
 // patience returns how long a request may wait before it counts as lost, on a route that gave
@@ -54,13 +65,14 @@ func patience(ended Requests) time.Duration {
 
 // baseline leaves out the slots that were struck by a known fault, which say nothing of what is usual.
 func (r *record) baseline(now, cut clock.Time, struck func(slot) bool) Baseline {
-	b, used, end := Baseline{Routes: map[string]Usual{}, Work: total(r.work)}, map[slot]bool{}, slotOf(cut)
+	b, used, end := Baseline{Routes: map[string]Usual{}, Work: total(r.work), HostCost: r.hostCost()}, map[slot]bool{}, slotOf(cut)
 	for key, l := range r.ledgers(now, func(_ string, ended Requests) time.Duration { return patience(ended) }) {
 		usual := slices.DeleteFunc(slices.Clone(l.slots), func(each timed[Requests]) bool { return struck(each.slot) })
 		if len(usual) == 0 {
 			usual = l.slots
 		}
-		u := Usual{All: sum(usual), Recent: sum(usual.last(recentSlots))}
+		u := Usual{All: sum(usual), Recent: sum(usual.last(recentSlots)), Fastest: fastest(usual)}
+		u.Bursts, u.RecentBursts = bursts(usual)
 		u.LongPolls = 2*l.polls > l.abandoned || l.abandoned == 0 && u.All.Overdue > 0
 		for n := 2; n <= recentSlots && u.Last.arrived() < 3; n++ {
 			u.Last = sum(usual.last(n))
@@ -70,6 +82,13 @@ func (r *record) baseline(now, cut clock.Time, struck func(slot) bool) Baseline 
 			used[each.slot] = true
 		}
 	}
+	for index, pattern := range r.patterns {
+		if u, served := b.Routes[routeKey(pattern)]; served {
+			cpu, inModules := r.readings(index, now)
+			u.CPU, u.InModules = levelOf(cpu), levelOf(inModules)
+			b.Routes[routeKey(pattern)] = u
+		}
+	}
 	b.Busy, b.Steady = len(used) >= busySlots, len(used) >= steadySlots && (used[end] || used[end-1] || used[end-2])
 	for name := range b.Work.Signals {
 		if !regular(r.work, name) {
@@ -77,6 +96,31 @@ func (r *record) baseline(now, cut clock.Time, struck func(slot) bool) Baseline 
 		}
 	}
 	return b
+}
+
+// bursts counts the requests that were lost in slots far worse than the rest. The new version's bursts prove little, since no slot
+// counts for much, so the old one's must not raise its limit. That holds only if the test would have passed over them too.
+func bursts(slots timeline[Requests]) (all, recent float64) {
+	var shares []float64
+	for _, each := range slots {
+		shares = append(shares, failures(each.value).mean())
+	}
+	typical := quantile(shares, 0.8)
+	limit := lost.limit(DefaultMargins, typical, float64(sum(slots).arrived()))
+	var test shareTest
+	for i, each := range slots {
+		seen := failures(each.value)
+		if test.add(seen, limit); lost.above(seen, limit) >= implausible {
+			continue
+		}
+		if all += seen.sum - typical*seen.n; i >= len(slots)-recentSlots {
+			recent += seen.sum - typical*seen.n
+		}
+	}
+	if slices.Max(test[:]) > 0 {
+		return 0, 0
+	}
+	return all, recent
 }
 
 // regular reports whether a signal came in nearly every few seconds. One that comes in bursts is
@@ -105,6 +149,9 @@ func (b *Baseline) inherit(earlier Baseline) {
 		}
 		u.add(old)
 		b.Routes[key] = u
+	}
+	if earlier.Work.Elapsed > b.Work.Elapsed {
+		b.HostCost = earlier.HostCost
 	}
 	b.Work.add(earlier.Work)
 	b.Busy, b.Steady = b.Busy || earlier.Busy, b.Steady || earlier.Steady

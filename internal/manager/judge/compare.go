@@ -31,6 +31,8 @@ type finding struct {
 	subject string
 	// late says that it began after a clean start, and early that it is known to have begun with the cut.
 	late, early bool
+	// open says that a remark may yet become proof, so that the watch should go on.
+	open bool
 }
 
 // comparison is one look at the evidence.
@@ -105,7 +107,7 @@ func (c *comparison) exempt(subject string) bool {
 
 func (c *comparison) findings() []finding {
 	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(c.ledgers)), func(key string) bool { return c.exempt(c.ledgers[key].pattern) })
-	findings := slices.Concat([]finding{cmp.Or(c.crashes(), c.kills())}, c.tasks())
+	findings := slices.Concat([]finding{cmp.Or(c.crashes(), c.kills()), c.leak()}, c.tasks())
 	for _, s := range []*sign{lost, rejected, slow, redirected} {
 		heaviest, affected := weight(0), 0
 		for _, key := range keys {
@@ -117,7 +119,7 @@ func (c *comparison) findings() []finding {
 		}
 		// Routes that have too few requests to show anything alone may do so together.
 		if s != slow && affected > 1 && heaviest != proven {
-			if f := c.weigh(c.series(s, keys...)); f.weight == proven || heaviest == 0 {
+			if f := c.weigh(c.series(s, keys...)); f.weight == proven || heaviest == 0 || f.open && heaviest == remarked {
 				findings = append(findings, f)
 			}
 		}
@@ -135,6 +137,10 @@ func (c *comparison) findings() []finding {
 		if !slices.ContainsFunc(findings, func(f finding) bool { return f.subject == c.ledgers[key].pattern && f.weight > remarked }) {
 			findings = append(findings, cmp.Or(c.unanswered(key), c.largeLoss(key)))
 		}
+	}
+	// A route's costs change with whatever else is wrong with it, and long after the cut, with the time of day.
+	if !c.decided && !slices.ContainsFunc(findings, func(f finding) bool { return f.weight > remarked || f.late }) {
+		findings = append(findings, c.rises(keys)...)
 	}
 	return append(findings, c.signals(findings)...)
 }
@@ -155,7 +161,7 @@ func (c *comparison) unanswered(key string) finding {
 	now := sum(l.slots)
 	failed := count(now, now.Ended.Count[control.Failed]+now.Overdue)
 	switch {
-	case failed.sum >= leastEvents && 2*failed.sum > float64(c.all.arrived()) && lost.limits(c.before(key)).doubt >= failed.mean():
+	case failed.sum >= leastEvents && 2*failed.sum > float64(c.all.arrived()) && lost.limits(c.watch.Margins, c.before(key)).doubt >= failed.mean():
 		return finding{weight: unexplained, text: fmt.Sprintf("%.100s: %s under version %d, which was failing too", l.pattern, lost.describe(now, before), c.watch.Blue)}
 	case now.Waiting > 0 && now.Ended == (control.Tally{}) && (before.arrived() == 0 || l.patience < overtime):
 		return finding{weight: suspected, text: fmt.Sprintf("%.100s: %d requests are waiting, and none has been answered", l.pattern, now.Waiting)}
@@ -171,7 +177,7 @@ func (c *comparison) series(s *sign, keys ...string) series {
 		l, before := c.ledgers[key], c.before(key)
 		all.ledgers = append(all.ledgers, l)
 		all.before.add(&before.All)
-		limits := s.limits(before)
+		limits := s.limits(c.watch.Margins, before)
 		c.rising = c.rising || limits.rising
 		// Fast ends overtake slow ones. So the last few slots are left out until their requests have ended,
 		// and any request that is still waiting after that counts in the version's favour.

@@ -19,10 +19,29 @@ func (c *comparison) figures(remarks string) string {
 		l := c.ledgers[key]
 		parts = append(parts, fmt.Sprintf("%.100s slowed most, from %v to %v", l.pattern, meanLatency(c.before(key).All), meanLatency(sum(l.slots))))
 	}
+	if now, before := c.meanCPU(); now > 0 {
+		parts = append(parts, fmt.Sprintf("its modules use %v of CPU for each request, against %v", duration(now), duration(before)))
+	}
 	if remarks != "" {
 		parts = append(parts, "not held against it: "+remarks)
 	}
 	return strings.Join(parts, "; ")
+}
+
+// meanCPU returns that of a request under each version, for the present mix of the routes that both have.
+func (c *comparison) meanCPU() (now, before float64) {
+	var green, blue mean
+	for index, pattern := range c.green.patterns {
+		cpu, _ := c.green.readings(index, c.now)
+		if usual := c.usual.Routes[routeKey(pattern)].CPU; usual.Periods > 0 {
+			median := quantile(valuesOf(cpu), 0.5)
+			for _, each := range cpu {
+				green.add(median*each.requests, each.requests)
+				blue.add(usual.Median*each.requests, each.requests)
+			}
+		}
+	}
+	return green.value(), blue.value()
 }
 
 // summary counts some requests by each sign.

@@ -12,7 +12,7 @@ import (
 
 func TestAGoodVerdictSaysHowMuchSlowerARouteIs(t *testing.T) {
 	slowed := regexp.MustCompile(`/other slowed most, from (\S+) to ([^\s;]+)`)
-	verdicts(t, sizes[1:], build(func(e *effect) { e.delay = 0.08 }, other), func(_ *world, v judge.Verdict, _ float64) bool {
+	verdicts(t, sizes[1:], build(func(e *effect) { e.outside = 0.08 }, other), func(_ *world, v judge.Verdict, _ float64) bool {
 		said := slowed.FindStringSubmatch(v.Text)
 		if v.Result != judge.Good || said == nil {
 			return false
@@ -24,7 +24,7 @@ func TestAGoodVerdictSaysHowMuchSlowerARouteIs(t *testing.T) {
 
 func TestAGoodVerdictCountsTheRequestsThatWereLost(t *testing.T) {
 	counts := regexp.MustCompile(`^(\d+) requests, with (\d+) lost.*; version \d+ had \d+ requests, with 0 lost`)
-	verdicts(t, sizes[2:], func(w *world) { w.failing(0, never, 0.005) }, func(_ *world, v judge.Verdict, _ float64) bool {
+	verdicts(t, sizes[2:], func(w *world) { w.watch.Margins.Failures = 0.01; w.failing(0, never, 0.005) }, func(_ *world, v judge.Verdict, _ float64) bool {
 		said := counts.FindStringSubmatch(v.Text)
 		if v.Result != judge.Good || said == nil {
 			return false

@@ -25,6 +25,10 @@ type check func(w *world, v judge.Verdict, at float64) bool
 // verdicts runs a kind of rollout on some sizes of fleet, logs how they ended, and checks each.
 func verdicts(t *testing.T, sizes []size, arrange func(*world), ok check) {
 	t.Parallel()
+	verdictsNow(t, sizes, arrange, ok)
+}
+
+func verdictsNow(t *testing.T, sizes []size, arrange func(*world), ok check) {
 	if *seeds == 0 {
 		sizes = sizes[:1]
 	}

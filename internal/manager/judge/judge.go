@@ -66,8 +66,9 @@ type Watch struct {
 	Blue, Green control.Version
 	Length      time.Duration
 	// Routes holds green's patterns.
-	Routes []string
-	// Exempt names what is meant to change: patterns, "signal:NAME", "job:NAME", "task:NAME" and "background:MODULE".
+	Routes  []string
+	Margins Margins
+	// Exempt names what is meant to change: patterns, "memory", "signal:NAME", "job:NAME", "task:NAME" and "background:MODULE".
 	Exempt []string
 }
 
@@ -91,6 +92,8 @@ type Judge struct {
 	decided bool
 	// heard is how much time each machine's reports have covered since began.
 	heard map[string]time.Duration
+	// usage holds each machine's latest.
+	usage map[string]control.Usage
 }
 
 // Report counts a machine's report.
@@ -107,12 +110,14 @@ func (j *Judge) Report(now clock.Time, machine string, report control.Report) {
 			j.record(profile.Version)
 		}
 	}
+	used := j.usedSince(machine, report.Usage)
 	for version, r := range j.records {
 		watched := version == j.watch.Green
 		r.add(now, machine, version, report, watched)
 		// Blue's work ends at the cut, and green's begins there.
 		if serves := j.began != 0 && now > j.began; version > j.watch.Green || watched == serves {
 			r.addWork(now, version, report)
+			r.addCosts(now, version, report, used)
 		}
 		if !watched || j.decided {
 			r.trim()
@@ -120,11 +125,38 @@ func (j *Judge) Report(now clock.Time, machine string, report control.Report) {
 	}
 }
 
+// Describe gives the patterns of a version's routes, in the order of their indexes. Without them its costs are not judged.
+// It has an effect only once the version has been heard of, so it should be called again and again.
+func (j *Judge) Describe(version control.Version, patterns []string) {
+	if r := j.records[version]; r != nil {
+		r.patterns = patterns
+	}
+}
+
+// usedSince returns the CPU that a machine has used since its last report, or nil if that is not known.
+func (j *Judge) usedSince(machine string, now control.Usage) control.Usage {
+	if j.usage == nil {
+		j.usage = map[string]control.Usage{}
+	}
+	before := j.usage[machine]
+	if j.usage[machine] = now; before == nil || now[0] <= before[0] {
+		return nil
+	}
+	used := control.Usage{}
+	for version, cpu := range now {
+		if earlier, ran := before[version]; ran {
+			used[version] = max(cpu-earlier, 0)
+		}
+	}
+	return used
+}
+
 // Follow starts a watch, unless that is under way. It should begin while green starts. With
 // no green, it only forgets the versions before blue.
 func (j *Judge) Follow(w Watch) {
 	maps.DeleteFunc(j.records, func(v control.Version, _ *record) bool { return v < w.Blue })
-	if w.Green != j.watch.Green {
+	if w.Margins = w.Margins.withDefaults(); w.Green != j.watch.Green {
+		clear(j.usage) // so that the machines which have gone are forgotten
 		j.watch, j.troubles, j.began, j.decided, j.heard = w, troubles{}, 0, false, map[string]time.Duration{}
 	}
 }
@@ -173,6 +205,8 @@ func (j *Judge) Decide(now clock.Time) Verdict {
 		return Verdict{Text: "judging: " + suspicion}
 	case age < length:
 		return Verdict{Text: fmt.Sprintf("judging it against version %d", blue)}
+	case patient && undecided(findings) != "":
+		return Verdict{Text: "judging: " + undecided(findings)}
 	case doubt != "":
 		return Verdict{Doubtful, doubt}
 	case 2*unheard >= len(j.troubles.machines) || unheard > j.troubles.down() && answers < leastAnswers:
@@ -247,6 +281,11 @@ func describe(findings []finding, weights ...weight) string {
 		all = append(all[:maxFindings], fmt.Sprintf("and %d more", len(all)-maxFindings))
 	}
 	return strings.Join(all, "; ")
+}
+
+// undecided describes the remarks of which more time may make proof.
+func undecided(findings []finding) string {
+	return describe(slices.DeleteFunc(slices.Clone(findings), func(f finding) bool { return !f.open }), remarked)
 }
 
 // advice tells how to deploy a version whose changes are meant.

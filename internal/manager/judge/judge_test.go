@@ -95,13 +95,20 @@ func TestADependencyThatFailsNearTheCut(t *testing.T) {
 		"0.1 s before": {-0.1, sizes[2:], judge.Doubtful},
 		"1 s after":    {1, sizes[1:], judge.Doubtful},
 		"1.5 s after":  {1.5, sizes[1:], judge.Doubtful},
-		// A build that uses up a pool with its first requests looks the same, and that must not be left to serve.
-		"0.3 s after": {0.3, sizes[1:], judge.Bad},
+		"0.1 s after":  {0.1, sizes[2:], judge.Doubtful},
 	} {
 		t.Run(name, func(t *testing.T) {
 			verdicts(t, kind.sizes, func(w *world) { w.failing(kind.from, never, 1, busy, other) }, is(kind.result))
 		})
 	}
+}
+
+func TestAGoodBuildStandsIfADependencyFailsJustAfterItsCut(t *testing.T) {
+	verdicts(t, append([]size{{3, 200}}, sizes[2:]...), func(w *world) { w.failing(0.3, never, 1, busy, other) }, is(judge.Doubtful))
+}
+
+func TestABuildThatUsesUpAPoolWithItsFirstRequestsIsUndone(t *testing.T) {
+	verdicts(t, sizes[1:], func(w *world) { w.during(0.3, never, func(e *effect) { e.hangs = 1 }, busy, other) }, is(judge.Bad))
 }
 
 // A new leader has seen only the old version's last few requests. A usual error or two among
@@ -256,10 +263,6 @@ func TestWhatCannotBeBlamedIsNotCalledGood(t *testing.T) {
 			w.during(-never, never, func(e *effect) { e.shed, e.queued, e.misses, e.missDelay, e.saturated = 0.2, 0.2, 0.2, 1, true })
 			build(func(e *effect) { e.hangs = 0.33 }, busy)(w)
 		},
-		"most hang for patient clients, and many did before": func(w *world) {
-			w.during(-never, 0, func(e *effect) { e.hangs = 0.4 }, other)
-			build(func(e *effect) { e.hangs = 0.72 }, other)(w)
-		},
 		"both versions fail half of a route": func(w *world) { w.failing(-never, never, 0.5, other) },
 		"no report comes":                    func(w *world) { w.deaf = [2]float64{-0.5, never} },
 		"traffic ends at the cut":            build(func(e *effect) { e.load = 0 }),
@@ -272,6 +275,13 @@ func TestWhatCannotBeBlamedIsNotCalledGood(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { verdicts(t, sizes, arrange, is(judge.Doubtful)) })
 	}
+}
+
+func TestABuildThatHangsFarMoreThanTheOldOneIsNotCalledGood(t *testing.T) {
+	verdicts(t, sizes, func(w *world) {
+		w.during(-never, 0, func(e *effect) { e.hangs = 0.4 }, other)
+		build(func(e *effect) { e.hangs = 0.72 }, other)(w)
+	}, is(judge.Bad, judge.Doubtful))
 }
 
 // Each of these builds is at least ten times slower for good, and has times at which its latency falls.

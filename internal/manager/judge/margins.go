@@ -12,7 +12,7 @@ type Margins struct {
 }
 
 // DefaultMargins are those of a deploy that gives none.
-var DefaultMargins = Margins{Failures: 0.0005, Slowdown: 0.5, CPU: 0.15}
+var DefaultMargins = Margins{Failures: 0.0005, Slowdown: 0.5, CPU: 0.2}
 
 // mostRise bounds the margins for latency and CPU.
 const mostRise = 1000

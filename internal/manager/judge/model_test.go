@@ -47,6 +47,10 @@ type effect struct {
 	shed, errors, rejected, redirected, unrouted, hangs, misses float64
 	// load, cpu and signals are factors that start at 1.
 	load, cpu, signals float64
+	// So are these: the time that a host and its node need for any work, the modules' CPU, and the usual latency.
+	host, node, work, slowdown float64
+	// A miss costs missWork times the usual CPU more. Outside is the time in the network and the store.
+	missWork, outside float64
 	// delay and queued are added to the latency, and errorAfter is how long an error takes.
 	delay, missDelay, queued, errorAfter float64
 	// saturated says that the machine's cores have no time to spare.
@@ -56,9 +60,10 @@ type effect struct {
 }
 
 type world struct {
-	random   *rand.Rand
-	machines int
-	routes   []route
+	// random draws the requests and the faults, and noise the hosts' whims.
+	random, noise *rand.Rand
+	machines      int
+	routes        []route
 	// causes change what befalls requests, and faults what the leader sees.
 	causes []func(e *effect)
 	faults []func(at float64, fleet *judge.Fleet)
@@ -75,7 +80,7 @@ type world struct {
 
 func newWorld(seed uint64, machines int, rate float64) *world {
 	return &world{
-		random: rand.New(rand.NewPCG(seed, 0)), machines: machines, clientTimeout: never,
+		random: rand.New(rand.NewPCG(seed, 0)), noise: rand.New(rand.NewPCG(seed, 1)), machines: machines, clientTimeout: never,
 		watch: judge.Watch{Blue: blue, Green: green, Length: judge.DefaultWatch, Routes: []string{"/busy/{id}", "/other", "/slow", "/rare"}},
 		routes: []route{
 			busy: {"/busy/{id}", 0.6 * rate, 0.02}, other: {"/other", 0.38 * rate, 0.005}, slow: {"/slow", 0.02 * rate, 2}, rare: {"/rare", min(1, rate/20), 0.05},
@@ -120,6 +125,7 @@ type gateway struct {
 	saturated, noStore bool
 	// signals holds what its processes have counted by version, for the next report and the one after.
 	signals [2][3]uint64
+	meter   meter
 }
 
 // batch is some requests that arrived together, and end together.
@@ -136,7 +142,7 @@ func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Se
 // admit sends a gateway its share of one tick's requests.
 func (w *world) admit(at float64, g *gateway, index int, part float64) {
 	for i, r := range w.routes {
-		e := effect{at: at, route: i, gateway: index, load: 1, cpu: 1, signals: 1, pattern: r.pattern}
+		e := effect{at: at, route: i, gateway: index, load: 1, cpu: 1, signals: 1, host: 1, node: 1, work: 1, slowdown: 1, pattern: r.pattern}
 		for _, cause := range w.causes {
 			cause(&e)
 		}
@@ -158,6 +164,7 @@ func (w *world) admit(at float64, g *gateway, index int, part float64) {
 			if fate == control.Answered {
 				b.ended.Count[control.Redirected] = uint64(n * e.redirected)
 				b.ended.Took, b.ended.Squares, b.ended.Fastest = n*took, n*took*took, took
+				g.meter.count(version, &e, n, took-e.queued-e.outside-(1-inModules)*r.latency)
 				g.signals[1][version] += w.poisson(n * e.signals / 2)
 			}
 			if fate != control.Shed {
@@ -167,13 +174,16 @@ func (w *world) admit(at float64, g *gateway, index int, part float64) {
 			g.open = append(g.open, b)
 		}
 		// The mean of many requests varies less than one request does.
-		latency := r.latency*math.Exp(0.3*w.random.NormFloat64()/math.Sqrt(max(left, 1))) + e.delay + e.queued
+		latency := r.latency*e.slowdown*math.Exp(0.3*w.random.NormFloat64()/math.Sqrt(max(left, 1))) + e.delay + e.queued
+		latency += e.outside + moduleCPU*(e.work*e.host-1)
 		take(e.shed, control.Shed, 3)
 		take(e.unrouted, control.Unrouted, 0)
 		take(e.errors, control.Failed, 0.001+e.errorAfter+e.queued)
 		take(e.rejected, control.Rejected, 0.001)
 		take(e.hangs, control.Failed, 180)
+		e.work += e.missWork
 		take(e.misses, control.Answered, latency+e.missDelay)
+		e.work -= e.missWork
 		take(1, control.Answered, latency)
 		g.saturated, g.noStore = e.saturated, e.noStore
 	}
@@ -229,6 +239,10 @@ func (w *world) run() (verdict judge.Verdict, _ float64) {
 	for i := range machines {
 		machines[i] = judge.Machine{Name: fmt.Sprint("m", i), Up: true}
 	}
+	var patterns []string
+	for _, r := range w.routes {
+		patterns = append(patterns, r.pattern)
+	}
 	j, logged := new(judge.Judge), judge.Notes{}
 	for step := -int(history / tick); ; step++ {
 		at := float64(step) * tick
@@ -241,6 +255,9 @@ func (w *world) run() (verdict judge.Verdict, _ float64) {
 				continue
 			}
 			report := g.report(at)
+			w.sample(&g.meter, &report, w.machines/len(gateways))
+			j.Describe(blue, patterns)
+			j.Describe(green, w.watch.Routes)
 			for m := i; m < w.machines; m += len(gateways) {
 				j.Report(now, machines[m].Name, report)
 				report = control.Report{Elapsed: report.Elapsed, Busy: report.Busy}

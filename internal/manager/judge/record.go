@@ -90,6 +90,9 @@ type record struct {
 	waiting map[string]backlog
 	// work is by the time of the reports.
 	work timeline[Work]
+	// costs is by their time too. Its routes have these patterns.
+	costs    timeline[costs]
+	patterns []string
 }
 
 type route struct {
@@ -161,7 +164,7 @@ func (r *record) route(pattern string) *route {
 }
 
 func (r *record) trim() {
-	r.work = r.work.last(memory)
+	r.work, r.costs = r.work.last(memory), r.costs.last(periodsKept)
 	for _, route := range r.routes {
 		route.ended = route.ended.last(memory)
 	}

@@ -3,6 +3,7 @@ package judge
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"strings"
 	"time"
 
@@ -10,10 +11,10 @@ import (
 )
 
 const (
-	// leastRise is the smallest rise in the share of failures that matters, and leastRejected that in rejections or redirects.
-	leastRise, leastRejected = 0.01, 0.25
-	// A route is slow if it takes slowFactor times as long as before, and slowMargin seconds more.
-	slowFactor, slowMargin = 3, 0.1
+	// leastRejected is the smallest rise in the share of rejections or redirects that matters.
+	leastRejected = 0.25
+	// wholeLatency is how many seconds a route's whole latency may exceed its margin, since that has the placement's and the store's parts.
+	wholeLatency = 0.1
 	// queueReach is how many times its wait in queues a request may be slower in all, since a handler
 	// that has to share a processor also runs slowly.
 	queueReach = 10
@@ -24,7 +25,7 @@ const (
 type sign struct {
 	measure func(Requests) sample
 	// limit returns the highest mean that is accepted beside a usual one, which was taken of n requests.
-	limit func(usual, n float64) float64
+	limit func(m Margins, usual, n float64) float64
 	// allow returns what some requests' mean may be under the conditions of their time.
 	allow func(limit float64, r Requests, c conditions) float64
 	// chance bounds the chance of a sample, if the true mean is the given one.
@@ -49,10 +50,14 @@ type limits struct {
 }
 
 // limits allows for rising trouble, which shows in only a part of the old version's last requests.
-func (s *sign) limits(u Usual) (l limits) {
+func (s *sign) limits(m Margins, u Usual) (l limits) {
 	all, last := s.measure(u.All), s.measure(u.Last)
-	usual, earlier := max(all.mean(), s.measure(u.Recent).mean()), all.minus(last)
-	chance := s.above(last, s.limit(earlier.mean(), earlier.n))
+	recent, earlier := s.measure(u.Recent), all.minus(last)
+	if s == lost {
+		all, recent = all.minus(sample{sum: u.Bursts}), recent.minus(sample{sum: u.RecentBursts})
+	}
+	usual := max(all.mean(), recent.mean())
+	chance := s.above(last, s.limit(m, earlier.mean(), earlier.n))
 	if chance < 0.1 {
 		usual, l.rising = max(usual, 5*last.mean()), last.n >= leastEvents
 	}
@@ -60,9 +65,9 @@ func (s *sign) limits(u Usual) (l limits) {
 	if s == lost && chance < implausible {
 		usual = max(usual, 10*outright(u.Last).mean())
 	}
-	l.doubt, l.blame = s.limit(usual, all.n), s.limit(usual, all.n)
+	l.doubt, l.blame = s.limit(m, usual, all.n), s.limit(m, usual, all.n)
 	if s == lost {
-		l.doubt = s.limit(usual, 3*all.n+30)
+		l.doubt = s.limit(m, usual, 3*all.n+30)
 	}
 	return l
 }
@@ -85,13 +90,14 @@ func meanLatency(r Requests) time.Duration {
 	return time.Duration(latencies(r).mean() * float64(time.Second)).Round(100 * time.Microsecond)
 }
 
-// lost is the share of requests that got no proper answer. A few requests may have hidden a usual share
-// of up to 3/n. With none to compare, a version is blamed only for failing most of a route.
+// lost is the share of requests that got no proper answer. The usual share may vary by half, apart from
+// the error of its estimate, and a few requests may have hidden one of up to 3/n. With none to compare, a version is blamed only for failing most of a route.
 var lost = &sign{
 	measure: failures, chance: binomial,
-	limit: func(usual, n float64) float64 {
+	limit: func(m Margins, usual, n float64) float64 {
 		usual = min(usual, 1)
-		return min(usual+min(usual, 1.0/3)+min(3/n, 0.5)*(1-usual)+leastRise, 1)
+		varies := min(usual/2+2*math.Sqrt(ratio(usual*(1-usual), n)), 1.0/3)
+		return min(usual+varies+min(3/n, 0.5)*(1-usual)+m.Failures, 1)
 	},
 	allow: func(limit float64, r Requests, c conditions) float64 {
 		// A gateway sheds only when it meets congestion, even if no reply has shown that to the judge.
@@ -112,7 +118,8 @@ var lost = &sign{
 		way(now.Overdue, "are still waiting")
 		way(now.Ended.Count[control.Shed], "did not get their turn")
 		way(now.Ended.Count[control.Unrouted], "are no longer routed")
-		return fmt.Sprintf("of %d requests, %s, against %.0f of %d", now.arrived(), strings.Join(ways, " and "), failures(before).sum, before.arrived())
+		return fmt.Sprintf("of %d requests, %s (%.3g%%), against %.0f of %d",
+			now.arrived(), strings.Join(ways, " and "), 100*failures(now).mean(), failures(before).sum, before.arrived())
 	},
 }
 
@@ -122,7 +129,9 @@ var rejected, redirected = shareOf(control.Rejected, "had a 4xx answer"), shareO
 func shareOf(fate control.Fate, what string) *sign {
 	return &sign{
 		measure: func(r Requests) sample { return count(r, r.Ended.Count[fate]) }, chance: binomial,
-		limit: func(usual, n float64) float64 { return min(usual+min(leastRejected, max(1-usual, 0)/2)+3/n, 1) },
+		limit: func(_ Margins, usual, n float64) float64 {
+			return min(usual+min(leastRejected, max(1-usual, 0)/2)+3/n, 1)
+		},
 		allow: func(limit float64, _ Requests, c conditions) float64 { return limit + (1-limit)*c.faults },
 		describe: func(now, before Requests) string {
 			return fmt.Sprintf("%d of %d requests %s, against %d of %d",
@@ -134,11 +143,11 @@ func shareOf(fate control.Fate, what string) *sign {
 // slow is the mean time to an answer.
 var slow = &sign{
 	measure: latencies, chance: normal,
-	limit: func(usual, n float64) float64 {
+	limit: func(m Margins, usual, n float64) float64 {
 		if n == 0 {
 			return never.Seconds()
 		}
-		return slowFactor*usual + slowMargin
+		return (1+m.Slowdown)*usual + wholeLatency
 	},
 	allow: func(limit float64, r Requests, c conditions) float64 {
 		switch {

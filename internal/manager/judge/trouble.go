@@ -44,6 +44,8 @@ type Machine struct {
 	OutsideKills int
 	// OlderExits is Exits for the version before.
 	OlderExits int
+	// Grown is the bytes that its processes have kept since their modules opened, and OlderGrown that of the version before.
+	Grown, OlderGrown int64
 	// Problem is the cause of the latest crash, if that is known.
 	Problem string
 }
@@ -55,6 +57,7 @@ type troubles struct {
 	machines map[string]Machine
 	events   []trouble
 	crashes  crashes
+	growth   growth
 	tasks    map[string]task
 }
 
@@ -81,7 +84,7 @@ func (t *troubles) observe(now clock.Time, fleet Fleet, serving bool) {
 	if first {
 		t.machines, t.tasks = map[string]Machine{}, map[string]task{}
 	}
-	older := 0
+	older, olderGrown := 0, int64(0)
 	for _, m := range fleet.Machines {
 		was, known := t.machines[m.Name]
 		if !known && !m.Up {
@@ -90,14 +93,15 @@ func (t *troubles) observe(now clock.Time, fleet Fleet, serving bool) {
 		// Crashes before the cut did not keep the version from being ready.
 		if known && serving {
 			t.crashes.note(now, was, m)
+			t.growth.note(now, was, m)
 		}
 		// A machine on which the version crashes falls silent for that reason.
 		if t.crashes.on[m.Name].exits == 0 && (m.Up && m.Suspected || !first && (m.Up != was.Up || m.Kills > was.Kills)) {
 			t.note(trouble{machine: m.Name, from: now, to: now})
 		}
-		t.machines[m.Name], older = m, older+m.OlderExits
+		t.machines[m.Name], older, olderGrown = m, older+m.OlderExits, olderGrown+m.OlderGrown
 	}
-	t.crashes.older = max(t.crashes.older, older)
+	t.crashes.older, t.growth.older = max(t.crashes.older, older), max(t.growth.older, olderGrown)
 	t.noteTasks(now, fleet.Tasks)
 	// A module is missing through no fault of the version's only if its machines are down. If all
 	// seem so, it is the leader that is cut off.

@@ -16,6 +16,8 @@ const (
 	// implausible, and it rests on leastEvents requests, or on leastTimes for latency.
 	unlikely, implausible   = 0.01, 1e-4
 	leastEvents, leastTimes = 5, 50
+	// slight is a share of lost requests that leaves no doubt, unless it is proof.
+	slight = 0.01
 	// nearlyAll is a share of failures that neither congestion nor the loss of some machines explains.
 	nearlyAll = 0.9
 	// A difference must last for persistence. If nearly all requests fail outright, grossPersistence will
@@ -64,10 +66,24 @@ func (s series) pool(points timeline[point]) (p pooled) {
 
 // weigh decides whether a series is worse than usual and, if so, whether that is the version's doing.
 func (c *comparison) weigh(s series) finding {
-	worse := s.worse()
-	if worse == nil {
+	worse, whole := s.worse(), s.pool(s.points)
+	unsure := worse == nil && s.sign == lost && whole.sum >= 2 && s.above(whole.sample, whole.allowed) < possible
+	switch {
+	case unsure:
+		worse = s.points
+	case worse == nil:
 		return finding{}
 	}
+	f, p := c.attribute(s, worse), s.pool(worse)
+	// Such small trouble is common. If it cannot be blamed on the version, the verdict states it, and nobody has to look into it.
+	if f.weight != proven && s.sign == lost && (unsure || p.mean() < 4*p.limit/3+slight) {
+		f.weight, f.open, f.late = remarked, f.weight == suspected && !f.late && s.chanceOver(s.points) < 1, false
+	}
+	return f
+}
+
+// attribute weighs the end of a series that is worse than usual.
+func (c *comparison) attribute(s series, worse timeline[point]) finding {
 	f, p := finding{weight: suspected}, s.pool(worse)
 	name := "all routes"
 	if len(s.ledgers) == 1 {
@@ -86,10 +102,10 @@ func (c *comparison) weigh(s series) finding {
 	}
 	if !c.decided {
 		worse = s.points
-		if clean := s.cleanStart(len(c.troubles.machines)); clean > 0 && c.wornIn(worse[clean].slot) {
+		if clean, since := c.wentWell(s); clean > 0 {
 			f.late = true
-			f.text += fmt.Sprintf("; its first %.0f went well, so the cause may lie outside it", s.pool(worse[:clean]).n)
-			if s.pool(worse[clean:]).span >= 2*persistence {
+			f.text += fmt.Sprintf("; its first %.0f went well, so the cause may lie outside it", clean)
+			if s.pool(since).span >= 2*persistence {
 				f.weight = unexplained
 			}
 			return f
@@ -106,7 +122,7 @@ func (c *comparison) weigh(s series) finding {
 		}
 	case s.proves(worse, c.decided) || s.proves(calm, c.decided):
 		start := s.pool(worse.between(c.first, c.first+slotsIn(opening)+1))
-		f.weight, f.early = proven, start.n >= leastEvents && s.above(start.sample, start.limit) < unlikely/10
+		f.weight, f.early = proven, start.n >= leastEvents && s.above(start.sample, start.limit) < unlikely/10 && s.pool(worse[:1]).mean() > p.mean()/2
 	}
 	return f
 }
@@ -159,37 +175,6 @@ func (s series) recovered(points timeline[point]) string {
 		}
 	}
 	return ""
-}
-
-// cleanStart returns how many of the first points went well, if a build that does as the rest do would not have
-// got through them. Each machine is allowed a failure that did not come, for a build that fails every nth request.
-func (s series) cleanStart(machines int) (clean int) {
-	// A queue takes time to build up, but a failure does not. So one clean slot says enough before outright failures.
-	least := opening
-	if all := s.pool(s.points); s.sign == lost && outright(all.requests).sum >= nearlyAll*all.sum {
-		least = slotLength
-	}
-	for i, parts := range s.splits(s.points) {
-		start, rest := parts[0], parts[1]
-		level := nearlyAll * rest.mean()
-		if s.sign != slow {
-			level -= (1 - rest.mean()) * float64(machines) / start.n
-		}
-		if start.span >= least && start.mean() <= start.allowed && s.better(start, rest, level) {
-			clean = i
-		}
-	}
-	return clean
-}
-
-// wornIn reports whether the version had had enough requests before a slot to use up a lock or a small pool
-// in each of its processes. Trouble that begins sooner is the build's, however well its first requests went.
-func (c *comparison) wornIn(before slot) bool {
-	var arrived uint64
-	for _, l := range c.ledgers {
-		arrived += sum(l.slots.between(0, before)).arrived()
-	}
-	return arrived > wornInAfter*uint64(len(c.troubles.machines))
 }
 
 // confined names the worst machine, if the gateways apart from the worst tenth show no trouble. A build is the
@@ -245,10 +230,24 @@ func (c *comparison) explained(s series, points timeline[point]) string {
 	return ""
 }
 
+// chanceOver bounds the chance that some points exceed what their conditions allow as they do, if the version is within its limit.
+func (s series) chanceOver(points timeline[point]) float64 {
+	if s.sign == slow {
+		p := s.pool(points)
+		return s.above(p.sample, p.allowed)
+	}
+	var t shareTest
+	for _, each := range points {
+		seen := s.measure(each.value.requests)
+		t.add(seen, ratio(each.value.allowed, seen.n))
+	}
+	return t.chance()
+}
+
 // proves reports whether the points are worse than their conditions allow, for long enough, and to the end.
 func (s series) proves(points timeline[point], decided bool) bool {
 	p, end, t := s.pool(points), s.pool(points[len(points)*2/3:]), s.trend(points)
-	if s.above(p.sample, p.allowed) >= implausible || end.mean() <= max(end.allowed, p.mean()/2) {
+	if s.chanceOver(points) >= implausible || end.mean() <= max(end.allowed, p.mean()/2) {
 		return false
 	}
 	if s.sign != slow {
