@@ -46,13 +46,13 @@ func checkManagerUpgrade(cmd *cobra.Command, m enrol.Member) error {
 	if err != nil {
 		return err
 	}
-	err = manager.Preflight(cmd.Context(), m.Dir, authority, &rpc.Dialer{Credential: credential, From: m.From})
+	if listed, _ := cmd.Flags().GetStringSlice("managers"); len(listed) > 0 {
+		m.File.Managers, m.Path = listed, ""
+	}
+	err = manager.Preflight(cmd.Context(), m.Dir, m.Managers(), authority, &rpc.Dialer{Credential: credential, From: m.From})
 	if !errors.Is(err, manager.ErrNoState) {
 		return err
 	}
 	// A spare knows no more than any other member. A damaged disk is reported when it is opened.
-	if listed, _ := cmd.Flags().GetStringSlice("managers"); len(listed) > 0 {
-		m.File.Managers, m.Path = listed, ""
-	}
 	return m.CheckManagersAreUpgraded(cmd.Context(), authority.Anonymous())
 }

@@ -82,15 +82,21 @@ func (e *release) binaries(t *testing.T) string {
 
 // newEarlierRig returns a rig whose servers, command and programs are of an earlier release.
 func newEarlierRig(t *testing.T, e *release) *rig {
+	r := newEmptyEarlierRig(t, e)
+	must.Pass(t, r.deploy(r.binary("old")))
+	r.awaitService()
+	r.count(1, 1)
+	return r
+}
+
+// newEmptyEarlierRig is newEarlierRig before the first deploy.
+func newEmptyEarlierRig(t *testing.T, e *release) *rig {
 	r := &rig{t: t, binaries: t.TempDir()}
 	r.install(e.binaries(t), append([]string{"placewell"}, shapes...)...)
 	t.Parallel()
 	cores.RLock()
 	t.Cleanup(cores.RUnlock)
 	r.begin(local.Options{Managers: 3, Machines: 2, Lease: shortLease, ManagerFlags: []string{"--rollback-window=1s"}})
-	must.Pass(t, r.deploy(r.binary("old")))
-	r.awaitService()
-	r.count(1, 1)
 	return r
 }
 

@@ -143,6 +143,16 @@ func TestUpgradeRefusesRetiredMembers(t *testing.T) {
 	}
 }
 
+// A manager's log may be behind, or older than any listing of a member, so it need not show that the upgrade must wait.
+func TestUpgradeRefusesRetiredManagersWhateverTheLogHolds(t *testing.T) {
+	r := newEmptyEarlierRig(t, v05)
+	manager := r.Managers[0]
+	must.Pass(t, manager.Stop())
+	r.restartOn(today(), manager)
+	must.Eventually(t, "the manager exits", func() bool { return manager.Err() != nil })
+	r.says(manager.Err(), "runs "+v05.refusal(), "upgrade every member to v0.8.0")
+}
+
 func refusesMembersOf(t *testing.T, e *release) {
 	r := newEarlierRig(t, e)
 	store, machine := r.Shards[0][1], r.Machines[0]

@@ -35,32 +35,39 @@ const preflightTime = 5 * time.Second
 var ErrNoState = errors.New("the manager has no state that can be read")
 
 // Preflight refuses to start a manager whose state needs a build that this release does not run, while
-// some member still runs an earlier release. It changes nothing in dir, so the old binary can be started again.
-func Preflight(ctx context.Context, dir string, authority *pki.Authority, dialer *rpc.Dialer) error {
+// some member still runs an earlier release, and any manager while one of the given managers runs a retired release.
+// It changes nothing in dir, so the old binary can be started again.
+func Preflight(ctx context.Context, dir string, managers []string, authority *pki.Authority, dialer *rpc.Dialer) error {
 	var obstacle error
-	var members map[string]rpc.Target
+	var raised bool
+	members := map[string]rpc.Target{}
 	err := replica.Peek(filepath.Join(dir, LogDir), records.Machine{}, func(log pebble.Reader) error {
 		state, err1 := rolloutsKey.Get(log)
-		raised, err2 := upgradedKey.Get(log)
+		upgraded, err2 := upgradedKey.Get(log)
 		releases, err3 := releaseKeys.All(log)
 		if err := errors.Join(err1, err2, err3); err != nil || state == nil {
 			return cmp.Or(err, errors.New("it is empty"))
 		}
-		if raised { // No earlier release can open this disk.
+		if raised = upgraded; raised { // No earlier release can open this disk.
 			return nil
 		}
 		for _, each := range releases {
 			open(each, authority)
 		}
-		obstacle = checkNeededBuilds(state, releases)
-		members, err1 = loggedMembers(log)
+		if obstacle = checkNeededBuilds(state, releases); obstacle != nil {
+			members, err1 = loggedMembers(log)
+		}
 		return err1
 	})
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrNoState, err)
 	}
-	if obstacle == nil {
+	if raised {
 		return nil
+	}
+	// The log may be behind, and lists members only some time after they have joined.
+	for _, address := range managers {
+		members[address] = rpc.Target{Role: pki.Manager, Service: blob.ReadService}
 	}
 	address, runs := earlierMember(ctx, dialer, members)
 	switch {
@@ -68,6 +75,8 @@ func Preflight(ctx context.Context, dir string, authority *pki.Authority, dialer
 		return nil
 	case runs < release.Previous:
 		return release.MemberError{Name: address, Runs: runs}
+	case obstacle == nil:
+		return nil
 	}
 	return fmt.Errorf("%w. Or stop every member, since %s still runs %s; they then all start on %s, and serve once a rebuilt program is deployed",
 		obstacle, address, runs, release.Current)
