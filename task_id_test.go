@@ -80,7 +80,7 @@ func familyWith(seen *notebook, option placewell.TaskOption, attempts ...func(co
 	child := func(kind string) func(*struct{}, context.Context, string) error {
 		return func(_ *struct{}, ctx context.Context, arg string) (err error) {
 			if rest, found := strings.CutPrefix(arg, "grand"); found {
-				err = directly(rest + "#only")(ctx)
+				err = directly(rest)(ctx)
 			}
 			return errors.Join(err, seen.note(ctx, kind+" "+arg+" "+placewell.TaskID(ctx)))
 		}
@@ -131,12 +131,13 @@ func TestATaskThatRunsAgainGivesItsChildrenTheSameIDs(t *testing.T) {
 		attempts []attempt
 	}{
 		"in another order": {3, []attempt{inOrder(directly("a#1"), directly("b#1"), other), inOrder(other, directly("b#1"), directly("a#1"))}},
+		"with no names":    {3, []attempt{inOrder(directly("a"), through(sendFar, "granda")), inOrder(directly("granda"), through(sendNear, "a"))}},
 		"equal tasks": {5, []attempt{
 			inOrder(directly("a#1"), directly("a#2"), directly("a#3"), directly("a#4"), directly("a#5")),
 			everyWay,
 			func(ctx context.Context) error { return state.Atomically(ctx, everyWay) },
 		}},
-		"grandchildren": {5, slices.Repeat([]attempt{inOrder(directly("granda#1"), directly("granda#2"), directly("a#only"))}, 2)},
+		"grandchildren": {5, slices.Repeat([]attempt{inOrder(directly("granda#1"), directly("granda#2"), directly("a"))}, 2)},
 		"after a transaction that failed": {1, []attempt{
 			directly("a#1"),
 			func(ctx context.Context) error { return sendsInSecondTransaction(ctx, directly("a#1")) },
@@ -176,30 +177,29 @@ func TestARetryThatGoesOnGivesNewWorkNewIDs(t *testing.T) {
 	expectIDs(t, seen.take(), 4, 1)
 }
 
-// Nothing tells a retry that goes on from one that repeats its work, so the first attempt is refused unless it says which.
-func TestATaskThatAnAttemptMayLeaveBehindNeedsItsOwnName(t *testing.T) {
+// Nothing tells a retry that goes on from one that repeats its work, so a program with equal pieces of work is refused in its first attempt.
+func TestEqualTasksThatAnAttemptMayLeaveBehindNeedNames(t *testing.T) {
 	t.Parallel()
-	const unnamed, used = "placewell.Named(", "under that name"
 	plain := placewell.Retries(0)
+	atomically := func(ctx context.Context) error { return state.Atomically(ctx, directly("a")) }
+	outside := func(ctx context.Context) error { return directly("a")(state.Outside(ctx)) }
 	for name, c := range map[string]struct {
 		option  placewell.TaskOption
 		attempt func(context.Context) error
-		refusal string
-		tasks   int
 	}{
-		"directly":                    {plain, directly("a"), unnamed, 0},
-		"through two calls":           {plain, through(sendNear, "a"), unnamed, 0},
-		"in a transaction of its own": {plain, func(ctx context.Context) error { return state.Atomically(ctx, directly("a")) }, unnamed, 0},
-		"outside an atomic attempt":   {placewell.Atomic(), func(ctx context.Context) error { return directly("a")(state.Outside(ctx)) }, unnamed, 0},
-		"twice under one name":        {plain, inOrder(directly("a#1"), through(sendFar, "a#1")), used, 1},
+		"directly":                     {plain, inOrder(directly("a"), directly("a"))},
+		"through two calls":            {plain, inOrder(directly("a"), through(sendNear, "a"))},
+		"in transactions of their own": {plain, inOrder(atomically, atomically)},
+		"outside an atomic attempt":    {placewell.Atomic(), inOrder(outside, outside)},
+		"under one name":               {plain, inOrder(directly("a#1"), through(sendFar, "a#1"))},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var seen notebook
 			placewelltest.Run(t, familyWith(&seen, c.option, c.attempt), func(t *testing.T, p *placewelltest.Program) {
 				must.Pass(t, parentTask.Send(p.Context(), ""))
-				expectCause(t, p.RunTasks(0), c.refusal)
-				expectIDs(t, slices.DeleteFunc(seen.take(), func(note string) bool { return strings.HasPrefix(note, "failure") }), c.tasks, 1)
+				expectCause(t, p.RunTasks(0), "already sent an equal task")
+				expectIDs(t, slices.DeleteFunc(seen.take(), func(note string) bool { return strings.HasPrefix(note, "failure") }), 1, 1)
 			})
 		})
 	}
@@ -228,11 +228,12 @@ func TestWorkThatOutlivesATasksCallGivesTheSameIDs(t *testing.T) {
 	})}
 	placewelltest.Run(t, config, func(t *testing.T, p *placewelltest.Program) {
 		must.Pass(t, errors.Join(parentTask.Send(p.Context(), ""), p.RunTasks(placewell.DefaultTimeout)))
+		var ctx context.Context
 		for range 2 {
-			ctx := <-kept
-			expectCause(t, directly("a")(ctx), "placewell.Named(")
+			ctx = <-kept
 			must.Pass(t, errors.Join(inOrder(directly("a#2"), directly("a#3"))(ctx), p.RunTasks(0)))
 		}
 		expectIDs(t, seen.take(), 3, 2)
+		expectCause(t, inOrder(directly("a"), directly("a"))(ctx), "placewell.Named(")
 	})
 }

@@ -57,10 +57,9 @@ It cannot be told from a task that runs `Atomically { tries++; Send(refund) }` a
 
 The last was kept at first, as a contract. But a program that broke it lost work silently, and only after a fault.
 
-## The program names each task
+## The program names equal tasks
 
-Since the two programs make the same calls, the runtime must be told. `Send` now takes `placewell.Named`, and is refused without it wherever an attempt can leave the task behind and still fail.
-That is everywhere but in the transaction of an atomic task. The attempt's tally decides, so a method in another process is refused in the same way, at no further cost.
+Since the two programs make the same calls, the runtime must be told. `Send` takes `placewell.Named`, which becomes part of the ID. The question was when to demand it.
 
 | Option | Why it lost or won |
 | --- | --- |
@@ -69,12 +68,14 @@ That is everywhere but in the transaction of an atomic task. The attempt's tally
 | Refuse in `TaskID`, so that a program which never calls it need not change | It can only panic. The tasks are stored by then, and no deploy can give them an ID |
 | An option of the sender that says "each attempt begins again" | It is one word to add, and so is added without thought. It gives a retry that goes on no way to be right |
 | Let the name replace the argument in the ID | One name for all the items of a loop would then give them one ID |
-| **Kept:** a name for each send, beside the argument | |
+| Demand a name for every send that a failed attempt can leave behind | It was built first. It broke every chain of tasks, and an ordinary booking program in four places, all of which were right and gained nothing |
+| **Kept:** refuse the second equal task of one attempt | |
 
-Two equal tasks under one name in one attempt are refused, since that is what a name looks like when it was added only to end the error. A goroutine that outlives a remote call
-cannot be checked for that, but its IDs are now derived like any others, and are no longer random.
+The instalments are refused at the second, in any run without a fault, so that program never ships. A program that passes has at most one such task in a whole run, so an equal one in a retry is that task again.
+The one exception is a program that uses failing as its loop, and sends one equal task in each attempt. By the rule, those are one task, and it needs `Named` to say otherwise.
 
-The cost is that every task which is not atomic and sends another must be edited when the program is rebuilt, even if it never uses `TaskID`. Builds of v0.8.0 run as before.
+The attempt's tally decides, so a method in another process is refused in the same way, at no further cost. The transaction of an atomic task leaves nothing behind, so its equal tasks are numbered.
+A goroutine that outlives a remote call cannot reach the tally, so it must name what it sends. Builds of v0.8.0 run as before.
 
-`TestATaskThatAnAttemptMayLeaveBehindNeedsItsOwnName` replaces the half of `TestARetryThatGoesOnMustNameEachTasksWork` that asserted the shared IDs. The other tests of IDs now give names, with the same counts,
+`TestEqualTasksThatAnAttemptMayLeaveBehindNeedNames` replaces the half of `TestARetryThatGoesOnMustNameEachTasksWork` that asserted the shared IDs. The other tests of equal tasks now give names, with the same counts,
 and `TestAnAtomicTaskNumbersItsEqualTasks` has the numbers.

@@ -17,7 +17,8 @@ import (
 // A task that is sent by another gets an ID which is derived from its parent's ID, its kind, its argument, and a name or a number.
 //
 // An attempt that fails may leave some of its tasks behind, and the next may repeat them or go on with others that are equal.
-// Only the program knows which, so it must name each. The exception is the transaction of an atomic task, which leaves nothing.
+// Only the program knows which. So an attempt that sends equal tasks must name them, and a program that does not is refused
+// in its first run without a fault. The exception is the transaction of an atomic task, which leaves nothing.
 // There the number counts the equal tasks that the attempt has sent. Equal tasks are interchangeable, so an attempt
 // gives the same IDs whatever the order of its sends, and whichever goroutines and processes make them.
 //
@@ -37,12 +38,13 @@ type Tally interface {
 var ErrTallyOutlived = errors.New("the work has outlived the call that led to it")
 
 var (
-	errUnnamed = errors.New("a task that sends another must say which piece of its work that is, since a retry may repeat its work or go on with it; " +
-		`give Send an option such as placewell.Named("instalment 3"), or make the sender Atomic and send in its transaction`)
-	errNameUsed = errors.New("this attempt has already sent an equal task under that name, or may have; give each piece of work its own placewell.Named")
+	errSentBefore = errors.New("this attempt has already sent an equal task, or may have, and a retry could not tell the two apart; " +
+		`give each piece of work a name of its own, as with placewell.Named("instalment 3")`)
+	errOutlived = errors.New("this work has outlived the call that led to it, so its task cannot be compared with the attempt's others; " +
+		`give it a name of its own, as with placewell.Named("instalment 3")`)
 )
 
-// noNumber is the answer to a take that needs a name, or another one.
+// noNumber is the answer to a take for a task that has been sent, and cannot be numbered.
 const noNumber = math.MaxUint64
 
 // A TallyChange has a fixed size, so that package binary can send it.
@@ -103,12 +105,13 @@ func (t *LocalTally) Apply(_ context.Context, change TallyChange) (uint64, error
 	return 0, nil
 }
 
-// take returns the lowest free number. A named task has only 0.
+// take returns the lowest free number. A task that is named, or that a failed attempt may leave behind, has only 0.
 func (t *LocalTally) take(change TallyChange) uint64 {
+	numbered := !change.Named && t.Own != 0 && change.Txn == t.Own
 	switch free := t.returned[change.Task]; {
 	case t.aborted[change.Txn]: // A call has outlasted its transaction, and its task will never exist.
 		return 0
-	case !change.Named && (t.Own == 0 || change.Txn != t.Own), change.Named && len(free) == 0 && t.issued[change.Task] > 0:
+	case !numbered && len(free) == 0 && t.issued[change.Task] > 0:
 		return noNumber
 	case len(free) > 0:
 		change.Number, t.returned[change.Task] = free[0], free[1:]
@@ -155,10 +158,10 @@ func (o *operation) taskID(ctx context.Context, d *Declaration, argument any, ho
 	}
 	number, err := tally.Apply(ctx, change)
 	switch outlived := errors.Is(err, ErrTallyOutlived); {
-	case !change.Named && (outlived || number == noNumber):
-		return "", failed, errUnnamed
+	case outlived && !change.Named:
+		return "", failed, errOutlived
 	case number == noNumber:
-		return "", failed, errNameUsed
+		return "", failed, errSentBefore
 	case outlived:
 		number, err = 0, nil
 	case o.txn == nil:

@@ -74,7 +74,7 @@ func idOf[T any](t *testing.T, argument T, failures ...error) (id string) {
 	d, store := DeclareTasks("refund", reflect.TypeFor[T](), Options{Private: true}), &idRig{memory.New(), failures}
 	session := NewSession(Config{Store: store, Tables: []Any{d}})
 	defer session.Close()
-	ctx := context.WithValue(context.WithValue(t.Context(), SessionKey{}, session), TallyKey{}, new(lenientTally))
+	ctx := context.WithValue(context.WithValue(t.Context(), SessionKey{}, session), TallyKey{}, new(LocalTally))
 	for _, want := range append(failures, nil) {
 		if err := Send(ctx, d, argument, Sending{Parent: "parent"}); !errors.Is(err, want) {
 			t.Fatalf("the send gave %v, want %v", err, want)
@@ -85,14 +85,6 @@ func idOf[T any](t *testing.T, argument T, failures ...error) (id string) {
 		return true
 	}))
 	return id
-}
-
-// A lenientTally asks for no name, as in the transaction of an atomic task.
-type lenientTally struct{ LocalTally }
-
-func (t *lenientTally) Apply(ctx context.Context, change TallyChange) (uint64, error) {
-	change.Named = true
-	return t.LocalTally.Apply(ctx, change)
 }
 
 func TestATasksIDDependsOnlyOnWhatItsArgumentSays(t *testing.T) {
