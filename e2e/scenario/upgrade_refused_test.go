@@ -151,6 +151,8 @@ func TestUpgradeRefusesRetiredManagersWhateverTheLogHolds(t *testing.T) {
 	r.restartOn(today(), manager)
 	must.Eventually(t, "the manager exits", func() bool { return manager.Err() != nil })
 	r.says(manager.Err(), "runs "+v05.refusal(), "upgrade every member to v0.8.0")
+	r.restartOn(v05.binaries(t), manager)
+	r.ok("await", manager.Address)
 }
 
 func refusesMembersOf(t *testing.T, e *release) {
