@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/trial/local"
 )
 
@@ -174,4 +176,37 @@ func TestTheBookingExampleStopsAWrongFare(t *testing.T) {
 	said := c.fails("deploy", filepath.Join(dir, "wrong"))
 	t.Log(said)
 	contains(t, said, "version 2 was dropped", "--expect-change 'POST /bookings counter:credit'", "module office is not Contained")
+}
+
+func TestCopiesTellGoodFromWrongWhileSlotsMove(t *testing.T) {
+	t.Parallel()
+	c := startTariff(t, local.Options{Machines: 2})
+	added := c.command(t.Context(), "shard", "add", addresses(c.spares("store", "a", "b", "c")...))
+	must.Pass(t, added.Start())
+	contains(t, c.fails(c.with("desk.booked = 1")...), "write:bookings.Cents")
+	contains(t, c.ok(c.with("pricing.cold = '1ms'")...), "tried on copies of requests: ", "POST /book/{key} (")
+	must.Pass(t, added.Wait())
+	c.wantNoTrace(2)
+}
+
+func TestCopiesReadFromPostgresAndWriteNothing(t *testing.T) {
+	t.Parallel()
+	primary := startDatabase(t)
+	kept(primary.NewStandby())(t)
+	c := startTariff(t, local.Options{Machines: 1, Postgres: []string{primary.URL(primary.Address)}})
+	must.Eventually(t, "a booking is confirmed", func() bool { return c.booked.Load() > 0 })
+	contains(t, c.fails(c.with("desk.booked = 1")...), "write:bookings.Cents")
+	c.wantNoTrace(2)
+}
+
+func TestTheDeployThatEndsARestoreIsNotTried(t *testing.T) {
+	t.Parallel()
+	c := startTariff(t, local.Options{Machines: 1, Lease: shortLease})
+	c.ok("backup", "store", "store.backup")
+	c.wipe(c.Shards[0]...)
+	c.ok("restore", "store", "store.backup", "--accept-data-loss")
+	must.Eventually(t, "the build serves again", func() bool { return c.status().Serving > 1 })
+	if history := c.history(); slices.ContainsFunc(history, func(r admin.Rollout) bool { return r.Tried != "" }) {
+		t.Errorf("the history is %+v", history)
+	}
 }

@@ -12,7 +12,9 @@ import (
 	"github.com/placewell/placewell"
 	"github.com/placewell/placewell/internal/agent"
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
+	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/store/scratch"
 	"github.com/placewell/placewell/state"
 )
@@ -218,4 +220,32 @@ func TestACopyReadsABoundedAmount(t *testing.T) {
 	})
 	s := openShop(t, layouts["together"], b, b)
 	s.wantStopped(s.request("/other", http.StatusOK), "it reads too much data")
+}
+
+// setPolicy tells the new version how to use the orders.
+func (s *shop) setPolicy(use schema.Use) {
+	s.next.Agents[0].Apply(control.VersionOrders{
+		Stage: control.Starting, Slots: []control.Slot{{Modules: layouts["together"][0]}}, Data: &schema.Policy{Uses: map[string]schema.Use{"orders": use}},
+	})
+}
+
+func TestACopyEndsNoIndexAndPrunesNoEntry(t *testing.T) {
+	b := serving(func(_ *desk, ctx context.Context) (any, error) {
+		page, _, err := byCustomer.List(ctx, "ada", "", 5) // A copy finds the entry of the real request, and not its record.
+		return len(page), errors.Join(err, orders.Put(ctx, "a", order{Customer: "ada"}))
+	})
+	s := openShop(t, layouts["together"], b, b)
+	s.wantDiffering(s.request("/other", http.StatusOK))
+	s.setPolicy(schema.Use{Ends: []schema.IndexEpoch{{Index: "gone", Stamp: 1}}})
+	s.wantDiffering(s.request("/atomic/7", http.StatusCreated))
+}
+
+func TestACopyStopsAtAnIndexThatIsNotComplete(t *testing.T) {
+	b := serving(func(_ *desk, ctx context.Context) (any, error) {
+		page, _, _ := byCustomer.List(ctx, "ada", "", 5)
+		return page, nil
+	})
+	s := openShop(t, layouts["together"], b, b)
+	s.setPolicy(schema.Use{})
+	s.wantStopped(s.request("/other", http.StatusOK), "it reads an index that is not complete yet")
 }
