@@ -98,6 +98,10 @@ func serveMachine(self int) {
 }
 
 func (m *machine) receive(f frame, _ *burst) {
+	if f.kind == kindReply && f.id >= firstTag {
+		m.receipt(f.id) <- struct{}{}
+		return
+	}
 	if f.kind == kindReply {
 		m.mu.Lock()
 		done := m.waiting[f.id]
@@ -107,7 +111,13 @@ func (m *machine) receive(f frame, _ *burst) {
 		return
 	}
 	go func() {
-		request{m, f.design, f.urgent}.run(f.op)
+		r := request{machine: m, design: f.design, urgent: f.urgent}
+		if f.id >= firstTag {
+			r.runKeyed(f.op, f.id, f.origin)
+			f.id += replyTag
+		} else {
+			r.run(f.op)
+		}
 		f.kind, f.size = kindReply, sizes[f.op][1]
 		m.send(f.origin, f, nil)
 	}()
@@ -118,7 +128,7 @@ func (m *machine) serveClient(conn net.Conn) {
 	defer conn.Close()
 	message := make([]byte, clientBytes)
 	for readMessage(conn, message) == nil {
-		request{m, message[1], message[0] == book}.admit(message[0])
+		request{machine: m, design: message[1], urgent: message[0] == book}.admit(message[0])
 		if _, err := conn.Write(message); err != nil {
 			return
 		}
@@ -128,6 +138,10 @@ func (m *machine) serveClient(conn net.Conn) {
 // admit is the gateway's part: claim the key, run the request where its modules are, and store the answer.
 func (r request) admit(route uint8) {
 	keyed := route == book || route == invoice || route == charter
+	if keyed && designs[r.design].keyed > inSeries {
+		r.admitOverlapped(route)
+		return
+	}
 	if keyed {
 		r.write()
 	}
@@ -162,7 +176,7 @@ func (r request) run(op uint8) {
 	switch op {
 	case book:
 		work(193)
-		r.write()
+		defer r.writeFirst()()
 		r.call(r.partner(routing), plan)
 		r.call(r.owner(inventory), reserve)
 		r.call(r.partner(billing), post)
@@ -186,7 +200,7 @@ func (r request) run(op uint8) {
 		r.call(r.partner(inventory), charge)
 	case charter:
 		work(70)
-		r.write()
+		defer r.writeFirst()()
 		r.run(plan)
 		r.call(r.partner(inventory), fit)
 		r.call(r.partner(events), screen)
@@ -195,7 +209,9 @@ func (r request) run(op uint8) {
 		r.call(r.owner(inventory), reserve)
 	case reserve:
 		work(29)
-		r.write()
+		if designs[r.design].keyed < deferred {
+			r.write()
+		}
 	case peek:
 		work(11)
 		if designs[r.design].commit != "none" {

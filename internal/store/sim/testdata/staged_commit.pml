@@ -1,6 +1,12 @@
 /*
  * A model of the staged commit of kv/finish.go and shard/finish.go, for the model checker Spin.
- * TestTheModelOfStagedCommits checks it, and checks that each value of MUTANT breaks it.
+ * .ci/model checks it, and checks that each value of MUTANT breaks it:
+ *
+ *   1  a missing write is not barred              6  the gateway makes a write again without withdrawing the commit
+ *   2  a commit is withdrawn after a restore      7  a staged row expires, or can be aborted
+ *   3  a late commit may still be staged          8  recovery overlooks a write
+ *   4  a staged commit leaves the claim unlocked  9  a bar stays behind when its slot moves
+ *   5  the gateway answers before one receipt
  *
  * One transaction has three deferred writes. Write 0 rides with the commit if RIDES is 1, and otherwise
  * is in place from the start. The others are posted to two other shards.
