@@ -14,6 +14,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/travel"
 	"github.com/placewell/placewell/internal/agent/txn"
 	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/store/scratch"
 	"github.com/placewell/placewell/internal/transport/relay"
 	"github.com/placewell/placewell/internal/transport/rpc"
@@ -27,6 +28,8 @@ func (a *Agent) Serve(ctx context.Context, op uint16, request, reply []byte) ([]
 		return a.serveCall(ctx, request, reply, nil)
 	case relay.Op:
 		return a.serveRequest(ctx, request, reply, nil)
+	case ledger.PutOp:
+		return ledger.ServePut(ctx, a.config.Store, request, reply, a.putAgain)
 	case opSampledCall, relay.SampledOp:
 		return a.serveSampled(ctx, op, request, reply)
 	case opCopyCall, relay.CopyOp:
@@ -49,7 +52,7 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte, undo *scra
 	}
 	var joined *txn.Scope
 	if h.txn != nil {
-		if joined, err = txn.Join(ctx, a.data, h.txn); err != nil {
+		if joined, err = a.join(ctx, h.txn); err != nil {
 			return nil, err
 		}
 	}

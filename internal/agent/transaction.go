@@ -71,9 +71,30 @@ func (a *Agent) transactionOf(ctx context.Context, x *relay.Exchange) (*txn.Scop
 	case !x.Atomic():
 		return nil, errNotBegun
 	case x.Transaction() == "":
-		return txn.New(ctx, a.data), nil
+		return txn.New(ctx, a.data).Using(a.session), nil
 	}
-	return txn.Join(ctx, a.data, []byte(x.Transaction()))
+	return a.join(ctx, []byte(x.Transaction()))
+}
+
+func (a *Agent) join(ctx context.Context, encoded []byte) (*txn.Scope, error) {
+	s, err := txn.Join(ctx, a.data, encoded)
+	if err != nil {
+		return nil, err
+	}
+	return s.Using(a.session), nil
+}
+
+// putAgain is the process's ledger.Putter.
+func (a *Agent) putAgain(ctx context.Context, transaction []byte, by kv.Writer, fresh kv.Rider) error {
+	if !a.lease.valid() {
+		return errNoLease
+	}
+	s, err := a.join(ctx, transaction)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	return a.config.Settings.Hide(s.Make(ctx, by, fresh))
 }
 
 // decide turns the result that any other route would have had into that of an Atomic one. The gateway

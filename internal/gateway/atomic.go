@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -8,6 +9,7 @@ import (
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/transport/relay"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 // abortedOutcome is the value of OutcomeHeader for a request whose transaction wrote nothing. It is counted as failed.
@@ -48,6 +50,7 @@ func (id *identity) decide(err error) error {
 	case len(q.reply.Encoded) > ledger.MaxAnswer:
 		result = q.abortedBy(errLongAnswer, false)
 	case result.Outcome == relay.Done:
+		q.attempt.Process = q.putAgain
 		err = book.Commit(q.attempt, q.reply.Decision, q.version.number, q.reply.Encoded, id.links(q.reply.Encoded)...)
 		if errors.Is(err, ledger.ErrWriteFailed) {
 			result = q.abortedBy(err, false)
@@ -62,6 +65,15 @@ func (id *identity) decide(err error) error {
 	result.Outcome = relay.Aborted
 	q.reply.Answer = relay.Answer{Result: result}
 	return book.Abort(q.attempt, q.reply.Decision, q.version.number, q.reply.Append(nil))
+}
+
+// putAgain is the request's ledger.Caller.
+func (q *request) putAgain(ctx context.Context, request []byte) (reply []byte, _ error) {
+	err := q.version.router.Do(ctx, q.match.entry.target(q.r), func(conn rpc.Coalescing, _ bool) (err error) {
+		reply, err = conn.Call(ctx, ledger.PutOp, request, nil)
+		return err
+	})
+	return reply, err
 }
 
 func (q *request) abortedBy(cause error, retryable bool) relay.Result {

@@ -60,6 +60,8 @@ type Declaration struct {
 	indexes     []*Index
 	err         error
 	inUse       atomic.Bool
+	// undeferred is how many more Puts are made at once.
+	undeferred atomic.Int32
 	// undefined has the indexes that defineIndexes has yet to add, under defining.
 	undefined []*Index
 	defining  sync.Mutex

@@ -39,7 +39,7 @@ func (o *operation) transact(ctx context.Context, work func(context.Context, *tx
 	if o.Origin != nil {
 		ctx = rpc.QueueAs(ctx, o.Origin)
 	}
-	scope, returned, mayHaveCommitted := txn.New(ctx, o.config.Store), false, false
+	scope, returned, mayHaveCommitted := txn.New(ctx, o.config.Store).Using(o.Session), false, false
 	defer func() {
 		if !returned {
 			_ = scope.Abort(outcome.ErrPanicked) // The panic goes on.
@@ -137,6 +137,7 @@ func putInTxn[T any](ctx context.Context, o *operation, d *Declaration, key stri
 		if former.Was(old); old == nil {
 			return fresh, freshErr
 		}
+		d.noteOverwrite()
 		return d.edit(old, session.use(d), true, func(stored any) error {
 			copied, err := d.forms[0].decode(data)
 			if err == nil {
@@ -151,7 +152,13 @@ func putInTxn[T any](ctx context.Context, o *operation, d *Declaration, key stri
 	if freshErr != nil || len(d.indexes) > 0 {
 		return o.txn.Start(ctx, o.writer(), d.key(key), run)
 	}
-	return o.txn.StartWith(ctx, o.writer(), kv.Rider{Kind: kv.StepSwap, Write: kv.Write{Key: d.key(key), Value: fresh}}, run)
+	first := kv.Rider{Kind: kv.StepSwap, Write: kv.Write{Key: d.key(key), Value: fresh}}
+	if undoOf(ctx) == nil && d.expectsNew() {
+		if deferred, err := o.txn.Defer(o.writer(), first); deferred || err != nil {
+			return err
+		}
+	}
+	return o.txn.StartWith(ctx, o.writer(), first, run)
 }
 
 func (o *operation) deleteInTxn(ctx context.Context, d *Declaration, key string) error {

@@ -52,9 +52,28 @@ func (h *Habit) note(alone bool) {
 	}
 }
 
+// Tables is what a branch needs of the program's tables, for a deferred Put. That is the write of a new record.
+type Tables interface {
+	// Put makes it, whether or not there is a record.
+	Put(op *Op, fresh kv.Write) error
+	// ExpectsNew counts it, and reports whether the process expects it to find none.
+	ExpectsNew(key kv.Key) bool
+}
+
+// Using gives a new branch its tables, and returns s. Without them it must meet no deferred Put.
+func (s *Scope) Using(tables Tables) *Scope {
+	s.tables = tables
+	return s
+}
+
+// Make makes a write that another branch had deferred, and waits for it.
+func (s *Scope) Make(ctx context.Context, by kv.Writer, r kv.Rider) error {
+	return s.Do(ctx, by, r.Key, func(op *Op) error { return op.make(r) })
+}
+
 // Write starts a write that needs nothing but its description, and returns at once.
 func (s *Scope) Write(ctx context.Context, by kv.Writer, r kv.Rider) error {
-	if deferred, err := s.deferWrite(by, r); deferred || err != nil {
+	if deferred, err := s.Defer(by, r); deferred || err != nil {
 		return err
 	}
 	return s.StartWith(ctx, by, r, func(op *Op) error { return op.make(r) })
@@ -66,12 +85,14 @@ func (s *Scope) Overwrite(ctx context.Context, by kv.Writer, key kv.Key, value [
 }
 
 func (op *Op) make(r kv.Rider) (err error) {
-	switch amount := int64(r.Number); r.Kind {
-	case kv.StepTake:
+	switch amount := int64(r.Number); {
+	case r.IsPut():
+		return op.scope.tables.Put(op, r.Write)
+	case r.Kind == kv.StepTake:
 		var taken bool
 		taken, err = op.Take(amount)
 		return r.Key.TakeError(amount, taken, err)
-	case kv.StepGive:
+	case r.Kind == kv.StepGive:
 		return r.Key.CounterError(op.Give(amount))
 	default:
 		_, _, err = op.Swap(r.Write)
@@ -79,7 +100,8 @@ func (op *Op) make(r kv.Rider) (err error) {
 	}
 }
 
-func (s *Scope) deferWrite(by kv.Writer, r kv.Rider) (deferred bool, _ error) {
+// Defer defers a write if it can, and reports whether it did.
+func (s *Scope) Defer(by kv.Writer, r kv.Rider) (deferred bool, _ error) {
 	if !r.Deferrable() || !kv.MayDefer(s.store.Store) {
 		return false, nil
 	}
@@ -115,7 +137,6 @@ func (b *branch) placeOfDeferred(key kv.Key) int {
 
 func (w *deferredWrite) isBorrowed() bool { return w.scope.parent == nil && w.scope != &w.scope.root }
 
-func anyWrite(*deferredWrite) bool   { return true }
 func ownWrite(w *deferredWrite) bool { return !w.isBorrowed() }
 
 // release starts the chosen deferred writes.
@@ -134,18 +155,27 @@ func (b *branch) release(chosen func(*deferredWrite) bool) {
 }
 
 // releaseForCommit starts the deferred writes of the first branch that cannot go with its commit.
-// Reads are checked only once every write is in place. And a staged commit keeps its locks longer, which a key with a queue cannot afford.
+// Only this process learns that another's Put has found a record, so it has a say in that. Reads are checked only once every write is in place. And a staged commit keeps its locks longer, which a key with a queue cannot afford.
 func (b *branch) releaseForCommit() {
 	if len(b.deferred) == 0 {
 		return
 	}
-	home := kv.LikelyOwner(b.store.Store, b.id.Slot)
-	stages := slices.ContainsFunc(b.deferred, func(w deferredWrite) bool { return kv.LikelyOwner(b.store.Store, w.Key.Slot()) != home })
+	stages := slices.ContainsFunc(b.deferred, func(w deferredWrite) bool { return b.isAway(w.Key) })
 	all := stages && b.waited || slices.ContainsFunc(b.keys, func(k usedKey) bool { return k.read })
 	b.release(func(w *deferredWrite) bool {
 		k := &b.keys[b.use(w.Key)]
-		return all || k.locked || k.last != nil
+		return all || k.locked || k.last != nil || w.IsPut() && w.scope.departed && !b.tables.ExpectsNew(w.Key)
 	})
+}
+
+// isAway reports whether a key lies on another shard than the one that decides.
+func (b *branch) isAway(key kv.Key) bool {
+	return kv.LikelyOwner(b.store.Store, key.Slot()) != kv.LikelyOwner(b.store.Store, b.id.Slot)
+}
+
+// mayRunBeside reports whether a write had better run beside a call than go with the commit, which would then wait for one more shard.
+func (b *branch) mayRunBeside(w *deferredWrite) bool {
+	return w.Kind == kv.StepSwap && !b.called && !b.keys[b.use(w.Key)].locked && b.isAway(w.Key)
 }
 
 // isOnlyWork reports whether the functions that led to the call of s have each made it themselves, and have nothing else running.

@@ -170,3 +170,34 @@ func TestDeferringChangesNoResult(t *testing.T) {
 		}
 	})
 }
+
+// No other test writes this table, since a Put that finds a record keeps the next ones from being deferred.
+var bookings = state.NewTable[int]("bookings")
+
+func TestADeferredPutIsMadeAgainIfItFindsARecord(t *testing.T) {
+	inCalmLayouts(t, func(t *testing.T, p *placewelltest.Program) {
+		ctx, shifts := p.Context(), strings.HasSuffix(t.Name(), "/shifting")
+		for i, key := range []string{"", "key", "", "other key"} {
+			for n := range 256 {
+				must.Pass(t, state.Atomically(ctx, func(ctx context.Context) error { return bookings.Put(ctx, fmt.Sprint(i, "/", n), 0) }))
+			}
+			must.Pass(t, bookings.Put(ctx, "old", 1))
+			put := func(ctx context.Context) error { return bookings.Put(ctx, "old", 2) }
+			unlocked := func(ctx context.Context) error {
+				if shifts {
+					return nil
+				}
+				return bookings.Put(state.Outside(ctx), "old", 3)
+			}
+			work := inTurn(giving("a", 1), in(far, put), unlocked)
+			if i >= 2 {
+				work = inTurn(put, in(far, giving("a", 1)), unlocked)
+			}
+			wantTold(t, post(t, p.URL+pathOf(handlerOf(work)), key), "done 200")
+			if got, _, err := bookings.Get(ctx, "old"); got != 2 || err != nil {
+				t.Errorf("in case %d the record has %d, %v", i, got, err)
+			}
+			wantSpace(ctx, t, "a", int64(i+1))
+		}
+	})
+}

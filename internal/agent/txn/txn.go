@@ -72,6 +72,7 @@ type branch struct {
 	overdue *time.Timer
 	// defers is set if the branch may defer writes: whoever takes its report or its decision will have them made.
 	defers   bool
+	tables   Tables
 	deferred []deferredWrite
 	borrowed []borrowedWrite
 	// waited is set once a step of the transaction has met a lock.

@@ -31,6 +31,8 @@ type Attempt struct {
 	leader kv.Leader
 	// answerPosted is set if its process has posted the answer, and with it any commit.
 	answerPosted bool
+	// Process must be set before Commit.
+	Process Caller
 	// verdict ends a claim; reached says whether any other goal was.
 	verdict Verdict
 	reached bool

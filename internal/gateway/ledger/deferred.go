@@ -26,7 +26,7 @@ func (l *Ledger) commit(ctx context.Context, a *Attempt, d *kv.Decision) error {
 		}
 		var writes errgroup.Group
 		for _, r := range missing {
-			writes.Go(func() error { return l.makeDeferred(ctx, a.txn, d.Writer, r) })
+			writes.Go(func() error { return l.makeDeferred(ctx, a, d.Writer, r) })
 		}
 		if err := writes.Wait(); err != nil {
 			return err
@@ -36,11 +36,13 @@ func (l *Ledger) commit(ctx context.Context, a *Attempt, d *kv.Decision) error {
 }
 
 // makeDeferred makes a write as an ordinary step, which waits for any lock.
-func (l *Ledger) makeDeferred(ctx context.Context, t kv.Txn, by kv.Writer, r kv.Rider) error {
+func (l *Ledger) makeDeferred(ctx context.Context, a *Attempt, by kv.Writer, r kv.Rider) error {
 	r.Version = by.Version
-	switch answer, err := l.store.Step(ctx, r.Write, r.Step(t)); {
+	switch answer, err := l.store.Step(ctx, r.Write, r.Step(a.txn)); {
 	case errors.Is(err, kv.ErrOverflow):
 		return fmt.Errorf("%w: %w", ErrWriteFailed, r.Key.CounterError(err))
+	case err == nil && answer.Status != kv.OK && r.IsPut():
+		return l.remake(ctx, a, by, r)
 	case err == nil && answer.Status != kv.OK:
 		return fmt.Errorf("%w: %w", ErrWriteFailed, r.Key.TakeError(int64(r.Number), false, nil))
 	default:

@@ -39,13 +39,16 @@ func MayDefer(s Store) bool {
 	return ok && deferrer.MayDefer()
 }
 
-// Deferrable reports whether r can be deferred. Such a write needs nothing of its writer again, and is sure to leave a lock.
+// Deferrable reports whether r can be deferred. Such a write is sure to leave a lock.
 func (r *Rider) Deferrable() bool {
 	if r.Kind == StepSwap {
-		return r.Always && len(r.Value) <= MaxRiderBytes
+		return (r.Always || r.IsPut()) && len(r.Value) <= MaxRiderBytes
 	}
 	return r.Kind.Rides() && r.Number > 0 && !r.Delete
 }
+
+// IsPut reports whether r writes a record only if there is none.
+func (r *Rider) IsPut() bool { return r.Kind == StepSwap && !r.Always && !r.Delete && r.If == 0 }
 
 // A Leg is one of the steps that finish a transaction, which are sent at once.
 type Leg struct {
@@ -239,7 +242,7 @@ func (s *Step) validateDeferred() error {
 	for i := range s.Riders {
 		r := &s.Riders[i]
 		if !r.Deferrable() || slices.ContainsFunc(s.Riders[:i], func(other Rider) bool { return other.Key == r.Key }) {
-			return fmt.Errorf("%w: deferred writes are to different keys, and are unconditional or of an amount above 0", ErrInvalid)
+			return fmt.Errorf("%w: deferred writes are to different keys, and depend on no revision or have an amount above 0", ErrInvalid)
 		}
 	}
 	if s.Number > uint64(len(s.Keys)) {

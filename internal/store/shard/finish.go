@@ -61,7 +61,7 @@ func (b *Batch) fits(t kv.Txn, r *kv.Rider) bool {
 		return false
 	}
 	if r.Kind == kv.StepSwap {
-		return !b.hasLocks(r.Key) && (b.Reserved == nil || !b.Reserved(r.Key))
+		return !b.hasLocks(r.Key) && r.Matches(b.visible(b.stored(recordKey(r.Key)))) && (b.Reserved == nil || !b.Reserved(r.Key))
 	}
 	c := b.counter(recordKey(r.Key))
 	room, most := c.bounds(lock{})

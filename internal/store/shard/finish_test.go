@@ -94,3 +94,12 @@ func TestABarLastsHoweverManyFollowAndSparesLaterTransactions(t *testing.T) {
 		t.Error("the row bars a transaction that is as young as those that it names, or names too many")
 	}
 }
+
+func TestTheHuntFindsAStagedCommit(t *testing.T) {
+	s := newStepper(t)
+	x := s.stage(1, "answer")
+	found := NewView(s.table, nil).Hunt("", time.Time{})
+	if want := (kv.Lock{Txn: x, Key: counterKey, Fate: kv.Staged}); len(found.Decided) != 1 || found.Decided[0] != want {
+		t.Errorf("it found %+v", found)
+	}
+}

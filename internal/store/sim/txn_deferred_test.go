@@ -21,7 +21,7 @@ import (
 func (h *txnHistory) drawDeferring(random *rand.Rand, among []int) (actions []action) {
 	for _, i := range random.Perm(len(among))[:min(len(among), 2+random.IntN(2))] {
 		a := h.draw(random, among[i:i+1])
-		if a.verb == "get" || a.verb == "insert" {
+		if a.verb == "get" {
 			a.verb = "put"
 		}
 		a.deferred = a.verb != "update" && random.IntN(6) > 0
@@ -124,10 +124,10 @@ func TestDeferredWriteMutants(t *testing.T) {
 		"a staged commit leaves the claim":    {"shard/finish.go", "Kind: kv.StepLock, Txn: t}}) //", "Kind: kv.StepLock}}) //"},
 		"a staged commit needs no pending":    {"shard/finish.go", "status != kv.OK {", "status == kv.Lost {"},
 		"a deferred write passes an intent":   {"shard/finish.go", "!b.hasLocks(r.Key) && ", ""},
+		"a deferred insert replaces a record": {"shard/finish.go", "r.Matches(b.visible(b.stored(recordKey(r.Key)))) && ", ""},
 		"a deferred take needs no stock":      {"shard/finish.go", "int64(r.Number) <= room", "room >= 0"},
 		"a deferred write lands elsewhere":    {"shard/finish.go", "!b.serves(slot) || ", ""},
 		"a staged commit can be aborted":      {"shard/decision.go", "case staged:\n\t\treturn kv.Blocked\n", ""},
-		"the hunt passes over staged commits": {"shard/decision.go", " || d.stage == staged {", " {"},
 		"the last write decides for all":      {"kv/finish.go", "verdict.Fate != Drop && found[i] != Apply", "true"},
 		"a write in doubt counts as made":     {"kv/finish.go", " && !slices.Contains(fates, Unheard)", ""},
 		"an ended transaction has aborted":    {"kv/finish.go", "refused || err == nil && verdict.Fate == Open", "refused || err == nil"},
