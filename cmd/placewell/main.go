@@ -55,7 +55,7 @@ func rootCommand() *cobra.Command {
 	group("Look", statusCommand(), dashboardCommand(), explainCommand(), logsCommand(),
 		whyCommand(), latencyCommand(), lookupCommand(), tablesCommand(), recordCommand(), exportCommand(), profileCommand(), auditCommand())
 	group("Steer placement", freezeCommand(), drainCommand(), apartCommand(), trafficCommand(), haproxyCommand())
-	group("Maintain", awaitCommand(), restartableCommand(), taskCommand(), shardCommand(), replaceCommand(), removeCommand(),
+	group("Maintain", awaitCommand(), restartableCommand(), importCommand(), taskCommand(), shardCommand(), replaceCommand(), removeCommand(),
 		recoverCommand(), backupCommand(), restoreCommand(), credentialCommand(), revokeCommand())
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())

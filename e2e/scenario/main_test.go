@@ -44,12 +44,14 @@ func buildAndEnter() error {
 	}
 	defer release()
 	const unruly, moody, errands, orders = "./testdata/unruly", "./testdata/moody", "./testdata/errands", "./testdata/orders"
+	const tariffs = "./testdata/tariffs"
 	for name, pkg := range map[string]string{
 		"placewell": "./cmd/placewell", "old": unruly, "both": unruly, "new": unruly, "sickly": "./testdata/sickly", "bulky": "./testdata/bulky",
 		"nophone": unruly, "rebuilt": unruly, "moody": moody, "renamed": moody, "moved": moody, "resumable": moody, "split": moody,
 		"carrier": "./testdata/carrier", "expiring": unruly, "merged": unruly,
 		"errands": errands, "converted": errands, "swept": errands, "taskless": errands,
 		"indexed": orders, "unindexed": orders, "warm-indexed": orders, "warm-unindexed": orders, "copied": orders, "lapsing": orders,
+		"tariffs": tariffs, "uncopied": tariffs, "tenths": tariffs, "narrow": tariffs, "brief": tariffs,
 	} {
 		build := exec.Command("go", "build", "-ldflags=-w -X main.shape="+name, "-o", filepath.Join(dir, name), pkg)
 		if name == "placewell" {

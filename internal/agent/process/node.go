@@ -207,6 +207,7 @@ func join(ctx context.Context, node *rpc.Conn, program *decl.Program, datagrams 
 	m.server.Handle(route.Service, []pki.Role{pki.Node, pki.Process}, func(context.Context, rpc.Peer) rpc.Handler { return m.watchdog.Serve })
 	profiling.Serve(ctx, m.server)
 	scrape.Serve(m.server)
+	m.serveImports(values)
 	return m, orders, nil
 }
 

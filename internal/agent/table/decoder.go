@@ -7,6 +7,7 @@ import (
 	"math"
 	"reflect"
 	"slices"
+	"unsafe"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -42,7 +43,9 @@ type decoder struct {
 	erased []string
 	// replacing is set if only the unknown fields are wanted, so that a declared one need not be readable.
 	replacing bool
-	data      []byte
+	// shares is set if nothing will change data, so that the value's strings may refer to it.
+	shares bool
+	data   []byte
 }
 
 // part decodes the next item into v. With fixed, v lies in no list, map or pointer.
@@ -90,18 +93,21 @@ func (p *part) blame(err error) error {
 
 // scalar reads the commonest values itself, since a call of the library for each field doubles the time of a Get.
 func (d *decoder) scalar(v reflect.Value) (err error) {
-	n, rest, isUint := readHead(d.data, cborUint)
-	switch first := d.data[0]; {
-	case v.Kind() == reflect.String && first&cborMajor == cborText:
-		var text []byte
-		text, err = d.name()
-		v.SetString(string(text))
+	first := d.data[0]
+	n, rest, ok := readHead(d.data, first&cborMajor)
+	switch major := first & cborMajor; {
+	case ok && major == cborText && v.Kind() == reflect.String && n <= uint64(len(rest)):
+		if d.data = rest[n:]; d.shares {
+			v.SetString(unsafe.String(unsafe.SliceData(rest), n))
+		} else {
+			v.SetString(string(rest[:n]))
+		}
+	case ok && major == cborUint && v.CanInt() && n <= math.MaxInt64 && !v.OverflowInt(int64(n)):
+		v.SetInt(int64(n))
+		d.data = rest
 	case v.Kind() == reflect.Bool && (first == cborTrue || first == cborFalse):
 		v.SetBool(first == cborTrue)
 		d.data = d.data[1:]
-	case isUint && v.CanInt() && n <= math.MaxInt64 && !v.OverflowInt(int64(n)):
-		v.SetInt(int64(n))
-		d.data = rest
 	default:
 		d.data, err = decoding.UnmarshalFirst(d.data, v.Addr().Interface())
 	}
@@ -164,8 +170,14 @@ func (d *decoder) structure(p *part, v reflect.Value, fixed bool) error {
 		return p.blame(err)
 	}
 	var unknown []entry
-	carrier := p.carrier
+	carrier, expected := p.carrier, p.inOrder
 	for range n {
+		if m := d.nextMember(&expected); m != nil {
+			if err := d.part(m.part, v.FieldByIndex(m.index), fixed); err != nil {
+				return err
+			}
+			continue
+		}
 		name, err := d.name()
 		if err != nil {
 			return p.blame(err)
@@ -190,6 +202,21 @@ func (d *decoder) structure(p *part, v reflect.Value, fixed bool) error {
 	}
 	if len(unknown) > 0 {
 		d.keep(p, v, unknown, carrier, fixed)
+	}
+	return nil
+}
+
+// nextMember reads the next name if it is short and is one of expected, which it then shortens. That is a third of the time of a look-up.
+func (d *decoder) nextMember(expected *[]member) *member {
+	size := int(d.data[0]) - cborText
+	if size < 0 || size >= 24 || size >= len(d.data) || len(d.erased) > 0 {
+		return nil
+	}
+	for i := range *expected {
+		if m := &(*expected)[i]; m.name == string(d.data[1:1+size]) {
+			d.data, *expected = d.data[1+size:], (*expected)[i+1:]
+			return m
+		}
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/big"
 	"strconv"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -93,12 +94,22 @@ func plainValue(data []byte) (any, error) {
 	return cbor.Diagnose(data)
 }
 
-// plainText quotes a string that is not UTF-8 as Go would, since JSON would replace its bytes.
+// plainText quotes a string that is not UTF-8 as Go would, since JSON would replace its bytes. It also quotes one that would be taken for such.
 func plainText(s string) string {
-	if utf8.ValidString(s) {
+	if utf8.ValidString(s) && storedText(s) == s {
 		return s
 	}
 	return strconv.Quote(s)
+}
+
+// storedText reverses plainText.
+func storedText(plain string) string {
+	if strings.HasPrefix(plain, `"`) {
+		if s, err := strconv.Unquote(plain); err == nil && plainText(s) == plain {
+			return s
+		}
+	}
+	return plain
 }
 
 func plainMap(data []byte) (map[string]any, error) {

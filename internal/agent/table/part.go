@@ -39,6 +39,8 @@ type part struct {
 	// keys is set only for a map whose keys hold such methods.
 	keys, elem *part
 	members    map[string]member
+	// inOrder has the members as they are stored.
+	inOrder []member
 	// structs names the members that are structs themselves.
 	structs []string
 	// rest is the index of a struct's Rest, or nil. Only a struct with one has a carrier.
@@ -47,6 +49,7 @@ type part struct {
 }
 
 type member struct {
+	name  string
 	index []int
 	*part
 }
@@ -127,12 +130,13 @@ func (w *partWriter) members(p *part) {
 	slices.SortFunc(fields, byName)
 	p.members, p.rest, p.carrier = map[string]member{}, restIn(p.typ), carrierOf(p.typ)
 	for _, f := range fields {
-		m := member{f.index, w.field(f.typ, schema.Path(p.path, f.name))}
-		p.members[f.name] = m
+		m := member{f.name, f.index, w.field(f.typ, schema.Path(p.path, f.name))}
+		p.members[f.name], p.inOrder = m, append(p.inOrder, m)
 		if m.kind == reflect.Struct && !m.isTime {
 			p.structs = append(p.structs, f.name)
 		}
 	}
+	slices.SortStableFunc(p.inOrder, func(a, b member) int { return len(a.name) - len(b.name) })
 }
 
 // prefixOf describes t as far as its element. Packages names the types in a map's key that marshal themselves.

@@ -4,18 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/placewell/placewell/internal/agent/txn"
+	"github.com/placewell/placewell/internal/base/field"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/pace"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/copied"
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/transport/buffer"
 )
 
 // leastFallbacks is how often in a second a process may read from the store until its node says otherwise.
@@ -71,21 +72,32 @@ func Recent[T any](ctx context.Context, d *Declaration, key string) (value T, fo
 		reader = s.copies.readers[d]
 	}
 	if reader != nil && (s.config.Gate == nil || s.config.Gate(ctx, false) == nil) && len(key) <= kv.MaxName {
-		scratch := buffer.Get(4 << 10)
-		defer scratch.Free()
-		if record, instant, ok := reader.Read(key, scratch.B); ok {
+		if record, instant, ok := reader.Read(key); ok {
 			s.copies.clock.Witness(instant) // A restore must not keep a later write, and lose the one that it was based on.
 			if len(record) == 0 {
 				return value, false, nil
 			}
 			// The record may have a schema that a sweep has only just retired.
-			if value, err = decode[T](d, record, s.use(d)); err == nil {
+			if value, err = decodeCopied[T](d, record, s); err == nil {
 				return value, true, nil
 			}
 		}
 	}
 	value, found, err = fallBack[T](ctx, d, key, reader)
 	return value, found, txn.NoteError(ctx, d.fail(ctx, key, err))
+}
+
+// decodeCopied is decode for a record that the caller gives up. For the usual one it skips what only a write needs,
+// and the check of the encoding that the record's writer has made. Strings refer to the record, unless that would keep much memory.
+func decodeCopied[T any](d *Declaration, record []byte, s *Session) (T, error) {
+	in, own, use := field.Read(record[1:]), d.forms[0], s.use(d)
+	if record[0] != recordFormat || in.Uint() != own.Number || in.Uint() < use.Erased() || !in.More() || own.marshals {
+		return decode[T](d, record, use)
+	}
+	var value T
+	reading := decoder{data: in.Rest(), shares: len(record) <= 1<<10}
+	err := reading.part(own.root, reflect.ValueOf(&value).Elem(), true)
+	return value, err
 }
 
 // fallBack is Recent by way of the store. It is rationed if there is a reader, since every machine's copy may be too old at once.

@@ -3,6 +3,7 @@ package textfile
 
 import (
 	"bytes"
+	"io"
 	"os"
 
 	"golang.org/x/text/encoding/unicode"
@@ -13,6 +14,11 @@ import (
 func Decode(saved []byte) []byte {
 	text, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), saved) // the decoders replace what is malformed
 	return bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n"))
+}
+
+// NewReader is Decode for a file of any size. It leaves the ends of lines as they are.
+func NewReader(saved io.Reader) io.Reader {
+	return transform.NewReader(saved, unicode.BOMOverride(transform.Nop))
 }
 
 // Read is os.ReadFile and then Decode.

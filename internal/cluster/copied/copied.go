@@ -24,14 +24,16 @@ import (
 )
 
 const (
-	// MaxDeclared is how many copied tables a program may have, and MaxTables how many a node keeps for all versions.
+	// MaxDeclared is how many copied tables a program may have.
 	MaxDeclared = 16
-	MaxTables   = 2 * MaxDeclared
+	// MaxTables is how many a node keeps for all versions.
+	MaxTables = 2 * MaxDeclared
 	// MaxBytes bounds the Limit of a machine.
 	MaxBytes = 2 << 30
 
-	// A bucket is a run of slots that share a mark.
-	Buckets     = 1024
+	// Buckets is the number of runs of slots that share a mark.
+	Buckets = 1024
+	// BucketSlots is the length of each.
 	BucketSlots = kv.Slots / Buckets
 
 	regionBytes = 8 << 30

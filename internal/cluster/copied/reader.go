@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"os"
 	"runtime"
-	"slices"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -77,8 +76,8 @@ func (r *Reader) Status() Status {
 }
 
 // Read returns the stored record of a key, which is empty if there is none, and an instant that is at least
-// that of its commit. It uses the memory of scratch. It reports false if the copy is missing or too old.
-func (r *Reader) Read(key string, scratch []byte) (value []byte, _ kv.Instant, ok bool) {
+// that of its commit. The value is the caller's own. It reports false if the copy is missing or too old.
+func (r *Reader) Read(key string) (value []byte, _ kv.Instant, ok bool) {
 	at, epoch := r.locate()
 	if epoch == 0 {
 		return nil, 0, false
@@ -88,7 +87,7 @@ func (r *Reader) Read(key string, scratch []byte) (value []byte, _ kv.Instant, o
 	chain, mark := s.chainOf(key), h.marks[number/BucketSlots].Load()
 	for range readTries {
 		if lock := s.lock.Load(); lock%2 == 0 {
-			value, own := at.find(s, lock, chain.Load(), key, scratch[:0])
+			value, own := at.find(s, lock, chain.Load(), key)
 			if s.lock.Load() == lock {
 				if own != 0 {
 					mark = min(mark, own)
@@ -103,28 +102,36 @@ func (r *Reader) Read(key string, scratch []byte) (value []byte, _ kv.Instant, o
 }
 
 // find follows a chain, and returns the value and the mark of a key. If the slot's lock has changed, they may be anything.
-func (r region) find(s *slot, lock, at uint32, key string, scratch []byte) (value []byte, mark int64) {
+// It loads each word atomically, so that no processor reads one after it has checked that lock.
+func (r region) find(s *slot, lock, at uint32, key string) (value []byte, mark int64) {
 	const lastWord = regionWords - 4*kv.MaxValue/wordBytes
 	for at != 0 && at < lastWord && s.lock.Load() == lock {
 		record := r.record(at)
-		if keySize, valueSize := splitSizes(record.sizes.Load()); keySize == len(key) {
-			if scratch = r.appendWords(scratch[:0], at+recordWords, wordsFor(keySize)); string(scratch[:keySize]) == key {
-				rest := wordsFor(keySize+valueSize) - wordsFor(keySize)
-				scratch = r.appendWords(scratch, at+recordWords+wordsFor(keySize), rest)
-				return scratch[keySize : keySize+valueSize], record.mark.Load()
+		keySize, valueSize := splitSizes(record.sizes.Load())
+		words := unsafe.Slice((*atomic.Uint64)(unsafe.Pointer(&r[int(at+recordWords)*wordBytes])), wordsFor(keySize+valueSize))
+		if keySize == len(key) && beginsWith(words, key) {
+			words = words[keySize/wordBytes:]
+			copied := make([]uint64, len(words))
+			for i := range words {
+				copied[i] = words[i].Load()
 			}
+			content := unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(copied))), len(copied)*wordBytes)
+			return content[keySize%wordBytes:][:valueSize], record.mark.Load()
 		}
 		at = record.next.Load()
 	}
 	return nil, 0
 }
 
-// appendWords loads each word atomically, so that no processor reads one after it has checked the slot's lock.
-func (r region) appendWords(buf []byte, at, count uint32) []byte {
-	words := unsafe.Slice((*atomic.Uint64)(unsafe.Pointer(&r[int(at)*wordBytes])), count)
-	buf = slices.Grow(buf, len(words)*wordBytes)
-	for i := range words {
-		buf = binary.NativeEndian.AppendUint64(buf, words[i].Load())
+func beginsWith(words []atomic.Uint64, key string) bool {
+	for i := 0; len(key) > 0; i++ {
+		var word [wordBytes]byte
+		binary.NativeEndian.PutUint64(word[:], words[i].Load())
+		n := min(len(key), wordBytes)
+		if string(word[:n]) != key[:n] {
+			return false
+		}
+		key = key[n:]
 	}
-	return buf
+	return true
 }

@@ -71,6 +71,8 @@ type Copier struct {
 	news       sleep.Bell
 	interrupt  context.CancelFunc // ends the following of one source
 	conditions notice.Conditions
+	// changes counts those of all copies.
+	changes uint64
 }
 
 // New returns a Copier, which needs Run.
@@ -106,7 +108,7 @@ func (c *Copier) Apply(orders control.CopiedTables) {
 	c.tables = make([]*table, len(orders.Tables))
 	for i, name := range orders.Tables {
 		if c.tables[i] = find(old, name); c.tables[i] == nil {
-			c.tables[i] = newTable(c.memory, name)
+			c.tables[i] = c.newTable(name)
 		}
 	}
 	c.review()
@@ -144,7 +146,7 @@ func (c *Copier) review() {
 		tooLarge := sum+t.copy.Bytes() > limit+limit/4
 		if tooLarge || t.givenUp != 0 && now.Sub(t.givenUp) > retryTooLarge && i < c.orders.InUse {
 			t.copy.Remove()
-			if c.tables[i] = newTable(c.memory, t.name); tooLarge {
+			if c.tables[i] = c.newTable(t.name); tooLarge {
 				c.tables[i].givenUp = now
 			}
 			c.tables[i].wasTooLarge = true
@@ -236,6 +238,7 @@ func (c *Copier) close() {
 func (c *Copier) Measure(p metrics.Page) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	p.Counter("copied_records_total", "Records that were loaded into or changed in the copied tables here.", float64(c.changes))
 	for _, t := range c.tables {
 		p.Gauge("copied_table_bytes", "Memory that the records of a copied table take here.", float64(t.copy.Bytes()), "table", t.name)
 		if t.oldest != 0 {

@@ -21,6 +21,8 @@ const (
 type table struct {
 	name string
 	copy *copied.Writer
+	// changes is the Copier's.
+	changes *uint64
 	// checkpoint says how to go on from the copy at the store. It is the zero value if only a scan would do.
 	checkpoint checkpoint
 
@@ -46,8 +48,8 @@ type checkpoint struct {
 	SlotsID uint64
 }
 
-func newTable(memory *copied.Memory, name string) *table {
-	return &table{name: name, copy: memory.Add(name), id: rand.Uint64() | 1, gained: clock.Now(), atOldest: copied.Buckets}
+func (c *Copier) newTable(name string) *table {
+	return &table{name: name, copy: c.memory.Add(name), changes: &c.changes, id: rand.Uint64() | 1, gained: clock.Now(), atOldest: copied.Buckets}
 }
 
 // put applies a change, and keeps it for other nodes.
@@ -58,7 +60,7 @@ func (t *table) put(c kv.Change) {
 }
 
 func (t *table) keep(c kv.Change) {
-	if !clock.Before(t.asked.Add(keepRecentFor)) {
+	if *t.changes++; !clock.Before(t.asked.Add(keepRecentFor)) {
 		t.recent, t.end = nil, t.end+1
 		return
 	}

@@ -25,6 +25,7 @@ const (
 	NoEffect     = "refused has no effect"
 	NoFlip       = "outcomes never flip"
 	Linearizable = "records are linearizable and complete"
+	NeverTooOld  = "a copied table is never too old"
 	NoFailure    = "no failure without a fault"
 	OnlyTouched  = "a machine fails only what touches it"
 	ComesBack    = "service comes back"

@@ -61,9 +61,13 @@ func (v Violations) checkRecords(records map[Record][]counter.Op) {
 	for record, ops := range records {
 		check := func() {
 			if err := counter.Check(ops); err != nil {
+				broken := Linearizable
+				if counter.Check(slices.DeleteFunc(ops, func(op counter.Op) bool { return op.Kind == counter.Recent })) == nil {
+					broken = NeverTooOld
+				}
 				mu.Lock()
 				defer mu.Unlock()
-				v.add(Linearizable, "%s/%s: %v", record.Table, record.Key, err)
+				v.add(broken, "%s/%s: %v", record.Table, record.Key, err)
 			}
 		}
 		if len(ops) < long {

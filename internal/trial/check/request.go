@@ -76,7 +76,10 @@ func examine(r *history.Request) finding {
 	case !sameOperations(answer.Counts, want.Counts):
 		f.accuse(NeverWrong, "the counts do not list the request's state operations")
 	default:
-		f.fate.Build, f.counts = answer.Build, answer.Counts
+		f.fate.Build, f.counts = answer.Build, want.Counts
+		for i := range f.counts {
+			f.counts[i].Count = answer.Counts[i].Count
+		}
 		f.checkOwnRecords()
 	}
 	return f
@@ -166,6 +169,8 @@ func (f *finding) op(c workload.Count) counter.Op {
 	switch {
 	case c.Op == "read":
 		op.Kind = counter.Read
+	case c.Op == "recent":
+		op.Kind, op.Start = counter.Recent, f.start-c.MaxAge
 	case c.Op == "most":
 		op.Kind = counter.Most
 	case f.aborted:

@@ -18,12 +18,14 @@ import (
 // Kind is what an operation did.
 type Kind uint8
 
+// A Recent is a Read that may show an earlier instant, and so has an earlier Start than its request.
 // A Maybe is an add whose result nobody saw. It took effect once or not at all. The last three are
 // for a state.Counter. A Give is an add with no result, and a Void is one that was aborted. A Most is a read
 // that also counts the gives that are open.
 const (
 	Add Kind = iota
 	Read
+	Recent
 	Maybe
 	Give
 	Void
@@ -40,7 +42,7 @@ type Op struct {
 
 func (o Op) String() string {
 	return fmt.Sprintf("the %s that gave %d (%.6f-%.6fs)",
-		map[Kind]string{Add: "add", Read: "read", Maybe: "unseen add", Most: "upper bound"}[o.Kind], o.Count, o.Start.Seconds(), o.End.Seconds())
+		map[Kind]string{Add: "add", Read: "read", Recent: "recent read", Maybe: "unseen add", Most: "upper bound"}[o.Kind], o.Count, o.Start.Seconds(), o.End.Seconds())
 }
 
 // Check returns an error that names the first contradiction. It reorders ops.
@@ -53,7 +55,7 @@ func Check(ops []Op) error {
 			return cmp.Or(cmp.Compare(a.Kind/Maybe, b.Kind/Maybe), cmp.Compare(a.Start, b.Start))
 		}
 		// Reads of one count may be in any order, and that of their starts always fits.
-		return cmp.Or(cmp.Compare(a.Count, b.Count), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Start, b.Start))
+		return cmp.Or(cmp.Compare(a.Count, b.Count), cmp.Compare(min(a.Kind, Read), min(b.Kind, Read)), cmp.Compare(a.Start, b.Start))
 	})
 	seen := len(ops)
 	for seen > 0 && ops[seen-1].Kind == Maybe {

@@ -57,11 +57,12 @@ func Builds(w *workload.Workload) (first Build, byEvent map[int]Build) {
 var mainText string
 
 var mainTemplate = template.Must(template.New("main").Funcs(template.FuncMap{
-	"quote": strconv.Quote,
-	"steps": func(micros float64) int { return int(micros * synth.StepsPerMicro) },
-	"items": func(bytes int) int { return bytes / synth.ItemBytes },
-	"bytes": func(mib float64) int { return int(mib * (1 << 20)) },
-	"nanos": func(ms float64) int64 { return int64(workload.Millis(ms)) },
+	"quote":  strconv.Quote,
+	"steps":  func(micros float64) int { return int(micros * synth.StepsPerMicro) },
+	"items":  func(bytes int) int { return bytes / synth.ItemBytes },
+	"bytes":  func(mib float64) int { return int(mib * (1 << 20)) },
+	"nanos":  func(ms float64) int64 { return int64(workload.Millis(ms)) },
+	"millis": func(seconds float64) float64 { return 1000 * seconds },
 	// A route's deadline is as long as its clients will wait.
 	"timeout": func(r *workload.Route) string {
 		return fmt.Sprintf("%d*time.Millisecond", (r.Wait+load.RetryFor)/time.Millisecond)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"strconv"
+	"time"
 )
 
 // Answer is the body of a response.
@@ -21,6 +22,8 @@ type Count struct {
 	Key   string `json:"key"`
 	Op    string `json:"op"`
 	Count int64  `json:"count"`
+	// MaxAge is as in State. No answer has it.
+	MaxAge time.Duration `json:"-"`
 }
 
 // Expected is what a whole run of one request does.
@@ -56,7 +59,7 @@ func (w *walk) run(m *Method, key int64, path []byte) uint64 {
 		if s.By == "key" {
 			record = strconv.FormatInt(key, 10)
 		}
-		w.Counts = append(w.Counts, Count{Table: s.Table, Key: record, Op: s.Op})
+		w.Counts = append(w.Counts, Count{Table: s.Table, Key: record, Op: s.Op, MaxAge: s.MaxAge})
 	}
 	text := append(append(buffer[:0], w.build...), '|')
 	text = append(append(text, m.FullName...), '|')

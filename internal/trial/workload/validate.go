@@ -152,13 +152,17 @@ func (w *Workload) addState(s *State) error {
 			w.Counters = append(w.Counters, s.Table)
 		}
 	}
-	switch err := cmp.Or(named("state.table", s.Table), oneOf("state.op", s.Op, "read", "add", "put", "give", "most"), oneOf("state.by", s.By, "key", "id")); {
+	switch err := cmp.Or(named("state.table", s.Table), oneOf("state.op", s.Op, "read", "add", "put", "recent", "give", "most"), oneOf("state.by", s.By, "key", "id")); {
 	case err != nil:
 		return err
 	case counts != slices.Contains(w.Counters, s.Table):
 		return fmt.Errorf("%s cannot have both give or most, and another state.op", s.Table)
 	case s.Op == "put" && s.By != "id":
 		return errors.New("a put sets its count to 1, so it must be by id")
+	case s.Op == "recent" && (s.By != "key" || w.MaxAgeS[s.Table] < 1):
+		return fmt.Errorf("a recent read must be by key, and max_age_s must give %s at least 1", s.Table)
+	case s.Op == "recent":
+		s.MaxAge = Seconds(w.MaxAgeS[s.Table])
 	}
 	return nil
 }

@@ -12,6 +12,8 @@ type Workload struct {
 	Modules []*Module `json:"modules"`
 	Routes  []*Route  `json:"routes"`
 	Traffic Traffic   `json:"traffic"`
+	// MaxAgeS makes the tables that it names copied ones, and gives the greatest age of each.
+	MaxAgeS map[string]float64 `json:"max_age_s"`
 	// Events are in order of time.
 	Events []Event `json:"events"`
 
@@ -64,10 +66,13 @@ type Method struct {
 // State is one operation on a counter.
 type State struct {
 	Table string `json:"table"`
-	// Op is "read", "add" or "put" in a table, and "give" or "most" in a state.Counter.
+	// Op is "read", "recent", "add" or "put" in a table, and "give" or "most" in a state.Counter.
 	Op string `json:"op"`
 	// By is "key" or "id".
 	By string `json:"by"`
+
+	// MaxAge is set if Op is "recent".
+	MaxAge time.Duration `json:"-"`
 }
 
 // Call is one entry in a method's list of calls.
@@ -84,7 +89,10 @@ type Call struct {
 }
 
 // The priorities that a route may have.
-const Critical, Sheddable = "critical", "sheddable"
+const (
+	Critical  = "critical"
+	Sheddable = "sheddable"
+)
 
 // Route is one kind of request.
 type Route struct {

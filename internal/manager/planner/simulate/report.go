@@ -71,7 +71,7 @@ func (f *fabric) report(p *control.Profile, shape int, part float64, samples boo
 		counts := control.Cost{Route: c.route, Method: c.index, Entered: f.whole(part * c.entered)}
 		if samples {
 			counts.Samples, counts.CPU = 1, workload.Millis(c.method.CPUMicros*(0.5+f.random.Float64())/1000)
-			if c.method.State != nil {
+			if s := c.method.State; s != nil && s.MaxAge == 0 {
 				counts.Operations = 1
 			}
 		}

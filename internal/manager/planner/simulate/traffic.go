@@ -310,7 +310,7 @@ func (f *fabric) follow(route int, entered []float64) (remote float64) {
 }
 
 func (f *fabric) work(method *workload.Method) float64 {
-	if method.State != nil {
+	if method.State != nil && method.State.MaxAge == 0 {
 		return method.CPUMicros*unsampled + f.Costs.State*f.Network
 	}
 	return method.CPUMicros * unsampled
