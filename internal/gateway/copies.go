@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/http"
+	"time"
 
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/cluster/control"
@@ -31,6 +32,7 @@ type Sample struct {
 	Request, Undo []byte
 	// Failed says that it was not done, or had a status of 400 or more.
 	Failed bool
+	Took   time.Duration
 }
 
 type sampling struct {
@@ -68,7 +70,7 @@ func (q *request) keepSample() {
 	sent := relay.Request{HTTP: q.r, Header: q.header, Local: q.local, Body: q.bodyRead()}
 	s.keep(Sample{
 		Route: q.match.entry.index, Request: sent.Append(make([]byte, 0, len(sent.Body)+512)), Undo: bytes.Clone(q.reply.Undo),
-		Failed: q.reply.Outcome != relay.Done || q.reply.Status >= http.StatusBadRequest,
+		Failed: q.reply.Outcome != relay.Done || q.reply.Status >= http.StatusBadRequest, Took: time.Since(q.arrived),
 	})
 }
 

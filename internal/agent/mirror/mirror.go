@@ -27,7 +27,9 @@ const (
 	maxKept      = 400
 	maxKeptBytes = 16 << 20
 	// maxRunning bounds the samples whose copies are under way.
-	maxRunning = 64
+	maxRunning = 256
+	// The copies of a request that took slowRequest start before others, so that they do not end long after them.
+	slowRequest = 250 * time.Millisecond
 	// maxNames bounds the fields, and the causes, that are tallied for a route.
 	maxNames = 32
 )
@@ -69,8 +71,7 @@ type watch struct {
 type routeWatch struct {
 	tally control.RouteTally
 	// kept has the oldest first.
-	kept    []keptSample
-	running int
+	kept []keptSample
 }
 
 type keptSample struct {
@@ -115,7 +116,7 @@ func (m *Mirror) Tally() (_ control.MirrorTally, ordered bool) {
 		r := &w.routes[i]
 		w.prune(i, maxKept)
 		tally := r.tally
-		tally.Waiting, tally.Stopped, tally.Fields = len(r.kept)+r.running, maps.Clone(tally.Stopped), maps.Clone(tally.Fields)
+		tally.Waiting, tally.Stopped, tally.Fields = len(r.kept)+tally.Running, maps.Clone(tally.Stopped), maps.Clone(tally.Fields)
 		whole.Routes = append(whole.Routes, tally)
 	}
 	return whole, true
@@ -164,25 +165,41 @@ func (w *watch) startOne(ctx context.Context) (gap time.Duration) {
 	if w.orders.Gap == 0 || w.running == maxRunning || w.Gateway.Queueing() {
 		return 0
 	}
-	for range w.routes {
-		w.turn = (w.turn + 1) % len(w.routes)
-		r := &w.routes[w.turn]
-		if w.prune(w.turn, maxKept); len(r.kept) == 0 {
-			continue
-		}
-		last := len(r.kept) - 1
-		sample := r.kept[last]
-		r.kept, w.keptBytes = slices.Delete(r.kept, last, last+1), w.keptBytes-sample.size()
-		r.running++
-		w.running++
-		var expected []string
-		if w.turn < len(w.orders.Expected) {
-			expected = w.orders.Expected[w.turn]
-		}
-		go w.try(ctx, sample.Sample, Target{w.Gateway, w.orders.Serving}, expected)
-		return w.orders.Gap
+	route := -1
+	if w.running < maxRunning/2 {
+		route = w.nextRoute(slowRequest)
 	}
-	return 0
+	if route < 0 {
+		route = w.nextRoute(0)
+	}
+	if route < 0 {
+		return 0
+	}
+	r := &w.routes[route]
+	last := len(r.kept) - 1
+	sample := r.kept[last]
+	r.kept, w.keptBytes = slices.Delete(r.kept, last, last+1), w.keptBytes-sample.size()
+	r.tally.Running++
+	w.running++
+	var expected []string
+	if route < len(w.orders.Expected) {
+		expected = w.orders.Expected[route]
+	}
+	go w.try(ctx, sample.Sample, Target{w.Gateway, w.orders.Serving}, expected)
+	return w.orders.Gap
+}
+
+// nextRoute gives the turn to the next route whose latest sample took at least so long. It returns -1 if there is none.
+func (w *watch) nextRoute(took time.Duration) int {
+	for i := range w.routes {
+		route := (w.turn + 1 + i) % len(w.routes)
+		w.prune(route, maxKept)
+		if kept := w.routes[route].kept; len(kept) > 0 && kept[len(kept)-1].Took >= took {
+			w.turn = route
+			return route
+		}
+	}
+	return -1
 }
 
 // A sample on which the new version differs gets up to so many rounds. Noise does not repeat, and a cache is cold only once.
@@ -209,7 +226,7 @@ func (w *watch) try(ctx context.Context, sample gateway.Sample, old Target, expe
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.running--
-	w.routes[sample.Route].running--
+	tally.Running--
 	if len(rounds) > 0 && (len(rounds[0].Differed) > 0 || rounds[0].slow) {
 		tally.Repeating--
 	}

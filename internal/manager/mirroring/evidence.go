@@ -40,6 +40,7 @@ func (e *evidence) add(t control.RouteTally, elapsed time.Duration) {
 	e.perSecond += float64(t.Requests) / max(elapsed, time.Second).Seconds()
 	e.Requests += t.Requests
 	e.Waiting += t.Waiting
+	e.Running += t.Running
 	e.Repeating += t.Repeating
 	e.Compared += t.Compared
 	e.Slow += t.Slow

@@ -94,7 +94,7 @@ type route struct {
 	expected []string
 	// atHand is how many samples were waiting when the copies began.
 	atHand int
-	// finished is set once it needs no more samples.
+	// finished is set while it needs no more samples than those that have begun.
 	finished bool
 	evidence
 }
@@ -187,7 +187,7 @@ func (w *Watch) Step(now clock.Time, facts Facts) Verdict {
 	rates, waits := w.rates(now, facts), false
 	for i := range w.routes {
 		r := &w.routes[i]
-		r.finished = r.skipped != "" || r.Compared >= r.goal() || r.stopped() >= mostStopped+4*r.Compared
+		r.finished = r.skipped != "" || r.Compared+r.Running >= r.goal() || r.stopped() >= mostStopped+4*r.Compared
 		waits = waits || w.awaits(now, r, rates[i], facts)
 	}
 	if w.Failed() {
@@ -231,7 +231,7 @@ func (w *Watch) awaits(now clock.Time, r *route, perSecond float64, facts Facts)
 	case r.Repeating > 0:
 		return true
 	case r.finished:
-		return false
+		return r.Compared < r.goal() && r.Compared+r.Running >= r.goal()
 	case facts.PerSecond == nil && now.Sub(w.began) < settleTime:
 		return true
 	case r.doubtful():
