@@ -297,7 +297,7 @@ func (h *Host) start(index int) {
 // waits until the last seems to be over, and gives up if another begins.
 func (h *Host) prepare() {
 	whole := len(h.order) > 0 && !slices.ContainsFunc(h.modules, func(m module) bool {
-		return m.wanted != (m.phase == running) || m.phase == stopping
+		return m.wanted != (m.phase == running || m.down) || m.phase == stopping
 	})
 	switch {
 	case !whole && h.stopTouching != nil:

@@ -43,6 +43,25 @@ func TestModulesThatOpenTogetherReportTheirHeapUntilTheyAreToldTheirSizes(t *tes
 	})
 }
 
+func TestAModuleThatIsDownDoesNotKeepTheOthersFromBeingWeighed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHost(t, func(ctx context.Context, module int, r *Replica) error {
+			if module == 1 {
+				<-ctx.Done()
+				return ctx.Err()
+			}
+			r.Value = make([]byte, weight)
+			return nil
+		}, nil)
+		h.Excuse(time.Second)
+		h.Want(control.Slot{Modules: []int{0, 1}, Together: true}, true)
+		time.Sleep(time.Second)
+		if expect(t, h, []int{0, 1}, nil); !near(h.Status().Heap, weight) || h.Status().Running[1].Unmeasured {
+			t.Errorf("the status is %+v", h.Status())
+		}
+	})
+}
+
 func TestAModuleWhoseSizeIsNoLongerTrustedOpensAgainAndIsMeasured(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h, opens := together(t)

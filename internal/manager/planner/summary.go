@@ -101,6 +101,10 @@ func (p *Planner) shapeSummaries() (shapes []ShapeSummary) {
 // pending says what the placement of the given modules is waiting for, if anything.
 func (p *Planner) pending(modules layout.Set) string {
 	if unsized := p.unsized.And(modules); !unsized.Empty() {
+		// Modules that start together are weighed once the last of them has opened.
+		if opening := p.stillOpening().And(modules); p.trusting && !opening.Empty() {
+			return "starting " + p.list(opening)
+		}
 		return "measuring the memory of " + p.list(unsized)
 	}
 	var starting, stopping, blocked, unwanted layout.Set

@@ -47,6 +47,14 @@ func (p *Planner) startOnTrust() {
 	}
 }
 
+// stillOpening returns the modules that some member is to run, and does not yet.
+func (p *Planner) stillOpening() (modules layout.Set) {
+	for _, m := range p.members {
+		modules = modules.Or(m.Held.Minus(m.Running))
+	}
+	return modules
+}
+
 // checkHeap takes in a process whose modules opened together, and reports whether that has confirmed a size.
 func (p *Planner) checkHeap(m *machine, process *control.ProcessStatus, running layout.Set) (confirmed bool) {
 	if !p.trusting || p.placed {
