@@ -169,7 +169,7 @@ func (d *Directory) Peers(machine string) *control.Peers {
 			peers.ByShape[own.shape] = append(slices.Clip(list), own.peer)
 		}
 	}
-	peers.Early = d.starting && d.lacksModule(peers)
+	peers.Starting, peers.Early = d.starting, d.starting && d.lacksModule(peers)
 	if old := d.given[machine]; old != nil && old.Home == peers.Home && old.Fleet == peers.Fleet && old.Early == peers.Early &&
 		slices.Equal(old.Awaited, peers.Awaited) && slices.Equal(old.Stopping, peers.Stopping) &&
 		slices.EqualFunc(old.ByShape, peers.ByShape, samePeers) {

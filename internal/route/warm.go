@@ -30,6 +30,8 @@ const (
 	// Every machine hears of a key's new owner at once. So each waits for a random part
 	// of crowdGap for each machine, but of no more than crowdTime.
 	crowdGap, crowdTime = 20 * time.Millisecond, 10 * time.Second
+	// Before its version's cut an owner has no calls to delay, and gives way to the other version's. It takes its crowd this many times as fast.
+	startingHaste = 2
 )
 
 // A pool is a set of peers that can take the same call.
@@ -81,13 +83,17 @@ func (r *Router) meet(t *table) {
 			}
 		}
 	}
+	crowding := min(crowdGap*time.Duration(t.peers.Fleet+1), crowdTime)
+	if t.peers.Starting {
+		crowding /= startingHaste
+	}
 	for module := range t.holders {
 		if !r.picksOwners(module) {
 			continue
 		}
 		for _, l := range t.holders[module].links {
 			if !l.sameMachine {
-				l.open(rand.N(min(crowdGap*time.Duration(t.peers.Fleet+1), crowdTime)))
+				l.open(rand.N(crowding))
 				r.awaited = append(r.awaited, l)
 			}
 		}

@@ -124,6 +124,8 @@ type Peers struct {
 	Stopping []int `cbor:",omitempty"`
 	// Early says that these are from before the version's cut, and still lack some module.
 	Early bool `cbor:",omitempty"`
+	// Starting says that these were made before the version's cut. The cut alone brings no new ones.
+	Starting bool `cbor:",omitempty"`
 }
 
 // Peer is a process that is ready for its shape's work.

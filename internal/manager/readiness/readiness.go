@@ -21,13 +21,15 @@ const (
 	outageTime = 2 * time.Minute
 	// misfitTime is how long the constraints may stay unmet while machines join.
 	misfitTime = 20 * time.Second
-	// stragglerTime is how long the last few machines are waited for. They are
-	// one in stragglerShare, or a single one of at least three.
-	stragglerTime  = 10 * time.Second
-	stragglerShare = 10
-	// That time does not run while one of them is giving way to requests, up to slowedTime.
-	// Such a machine is working, and a cut would move its load to the others.
+	// stragglerTime is how long the last few machines are waited for. They are one in stragglerShare, or
+	// a single one of at least three. A smaller part of the fleet gets less, down to leastStragglerTime.
+	stragglerTime, leastStragglerTime = 10 * time.Second, 2 * time.Second
+	stragglerShare                    = 10
+	// A cut moves their load to the others. If that would fill those, the time does not run while a straggler is
+	// giving way to requests, up to slowedTime. Such a machine is working.
 	slowedTime = 2 * time.Minute
+	// A module's replicas have room for more while they use under roomyCPU, and always for one part in unfeltShare.
+	roomyCPU, unfeltShare = 0.75, 50
 )
 
 // Placement is the planner's latest word on a version.
@@ -99,6 +101,7 @@ type machine struct {
 	name   string
 	slots  []control.Slot
 	slowed bool
+	cpu    float64
 	control.VersionStatus
 }
 
@@ -126,7 +129,7 @@ func (j *Judge) Judge(now clock.Time, placement Placement, nodes []fleet.Node) V
 	failed := j.failing.lasted(now, failure != "" && !v.Overloaded, patience)
 	misfits := j.misfit.lasted(now, placement.Misfit != "" && !placement.Ready && len(machines) > 0, misfitTime)
 	few := placement.Ready && areFew(behind, len(machines))
-	stuck := j.straggling.lasted(now, few && !v.Slowed, stragglerTime)
+	stuck := j.straggling.lasted(now, few && (!v.Slowed || j.othersHaveRoom(machines)), patienceFor(behind, len(machines)))
 	tooSlow := j.slowed.lasted(now, few, slowedTime)
 
 	v.Warning = warning
@@ -184,13 +187,40 @@ func Overloaded(nodes []fleet.Node) bool {
 func working(release *control.Release, placement Placement, nodes []fleet.Node) (machines []machine) {
 	for _, n := range nodes {
 		if name := n.Machine.Name; n.Up && !n.Leaving {
-			machines = append(machines, machine{name, placement.Plan.Slots[name], n.Slowed || n.Overloaded, n.Find(release.Version)})
+			machines = append(machines, machine{name, placement.Plan.Slots[name], n.Slowed || n.Overloaded, n.CPU, n.Find(release.Version)})
 		}
 	}
 	return machines
 }
 
 func areFew(behind, of int) bool { return behind <= of/stragglerShare || behind == 1 && of >= 3 }
+
+func patienceFor(behind, of int) time.Duration {
+	return min(max(stragglerTime*stragglerShare*time.Duration(behind)/time.Duration(max(of, 1)), leastStragglerTime), stragglerTime)
+}
+
+// othersHaveRoom reports whether each module's ready machines could do the work of its stragglers.
+func (j *Judge) othersHaveRoom(machines []machine) bool {
+	type replicas struct {
+		all, ready int
+		cpu        float64
+	}
+	byModule := make([]replicas, len(j.release.Program.Modules))
+	for _, m := range machines {
+		ready := m.lag() == ""
+		for _, slot := range m.slots {
+			for _, module := range slot.Modules {
+				r := &byModule[module]
+				if r.all, r.cpu = r.all+1, r.cpu+m.cpu; ready {
+					r.ready++
+				}
+			}
+		}
+	}
+	return !slices.ContainsFunc(byModule, func(r replicas) bool {
+		return r.all-r.ready > r.all/unfeltShare && r.cpu >= roomyCPU*float64(r.ready)
+	})
+}
 
 func notReady(behind, of int, example string) string {
 	return fmt.Sprintf("%d of %d machines are not ready: %s", behind, of, example)

@@ -53,9 +53,13 @@ func TestVerdicts(t *testing.T) {
 }
 
 // twenty returns a fleet whose even machines run module 0, and whose odd ones module 1.
-func twenty(change func(machine int, v *control.VersionStatus)) (placement Placement, nodes []fleet.Node) {
+func twenty(change func(machine int, v *control.VersionStatus)) (Placement, []fleet.Node) {
+	return fleetOf(20, change)
+}
+
+func fleetOf(machines int, change func(machine int, v *control.VersionStatus)) (placement Placement, nodes []fleet.Node) {
 	placement = Placement{Plan: control.Plan{Slots: map[string][]control.Slot{}}, Ready: true}
-	for i := range 20 {
+	for i := range machines {
 		process := control.ProcessStatus{Running: []control.ModuleStatus{{Module: i % 2}}, Connected: true, Checked: true}
 		v := control.VersionStatus{Version: 1, HasBinary: true, Connected: true, Processes: []control.ProcessStatus{process}}
 		change(i, &v)
@@ -72,6 +76,7 @@ func TestAVersionWaitsForRoom(t *testing.T) {
 		// The first so many machines are each of these.
 		overloaded, slowed, behind, broken int
 		urgent                             bool
+		cpu                                float64
 		// These are the verdicts after 1 and 10 minutes.
 		soon, later string
 	}{
@@ -79,7 +84,8 @@ func TestAVersionWaitsForRoom(t *testing.T) {
 		"and opens fail meanwhile":    {overloaded: 20, broken: 20, soon: room, later: room},
 		"but it is urgent":            {overloaded: 20, urgent: true, soon: "ready", later: "ready"},
 		"two machines are overloaded": {overloaded: 2, soon: "ready", later: "ready"},
-		"one is behind for requests":  {slowed: 1, behind: 1, soon: "(waiting for room beside requests)", later: "ready"},
+		"one is behind for requests":  {slowed: 1, behind: 1, cpu: 0.7, soon: "(waiting for room beside requests)", later: "ready"},
+		"but the others have room":    {slowed: 1, behind: 1, cpu: 0.6, soon: "ready", later: "ready"},
 	} {
 		placement, nodes := twenty(func(i int, v *control.VersionStatus) {
 			v.HasBinary = i >= c.behind
@@ -88,7 +94,7 @@ func TestAVersionWaitsForRoom(t *testing.T) {
 			}
 		})
 		for i, n := range nodes {
-			n.Overloaded, n.Slowed = i < c.overloaded, i < c.slowed
+			n.Overloaded, n.Slowed, nodes[i].CPU = i < c.overloaded, i < c.slowed, c.cpu
 		}
 		judge := NewJudge(&control.Release{Version: 1, Program: control.Program{Modules: make([]control.Module, 2)}})
 		judge.Urgent = c.urgent
@@ -101,6 +107,23 @@ func TestAVersionWaitsForRoom(t *testing.T) {
 			if want := []string{c.soon, c.later}[i]; !strings.Contains(got, want) || want == "ready" && got != want {
 				t.Errorf("%s: got %q, want %q", name, got, want)
 			}
+		}
+	}
+}
+
+func TestTheLastFewOfALargeFleetHoldNoCut(t *testing.T) {
+	for behind, want := range map[int]time.Duration{8: 2 * time.Second, 12: 2 * time.Second, 30: slowedTime} {
+		placement, nodes := fleetOf(600, func(i int, v *control.VersionStatus) { v.HasBinary = i >= behind })
+		for i := range nodes {
+			nodes[i].Slowed, nodes[i].CPU = true, 0.85
+		}
+		judge := NewJudge(&control.Release{Version: 1, Program: control.Program{Modules: make([]control.Module, 2)}})
+		var waited time.Duration
+		for !judge.Judge(clock.Time(waited), placement, nodes).Ready {
+			waited += time.Second
+		}
+		if waited < want || waited > want+time.Second { // The checks take one more turn.
+			t.Errorf("%d machines held the cut for %v, want %v", behind, waited, want)
 		}
 	}
 }

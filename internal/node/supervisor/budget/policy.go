@@ -9,9 +9,9 @@ const (
 	// A queue grows as one over the CPU that is spare. So work that takes spareShare of that CPU
 	// makes requests queue about that much longer. A full machine still gives leastShare of itself.
 	spareShare, leastShare = 0.1, 0.02
-	// An operator waits for a version's start, so that gets startingShare in place of spareShare.
+	// An operator waits for a version's start, so that gets startingFactor times as much.
 	// Nobody waits for an exit, or for the reserve.
-	startingShare = 0.2
+	startingFactor = 2
 	// Urgent work gets at least urgentShare of the machine, whatever requests feel.
 	urgentShare = 0.25
 	// As the spare part of a machine rises from mostlyIdle to all of it, so does the share.
@@ -150,11 +150,11 @@ func (p *policy) share(urgent bool) float64 {
 	// The balancer takes calls away from a machine that has more to do than its peers. The work
 	// gets the CPU that this frees, so the last machines of a rollout use the room of all the others.
 	freed := max(p.spare()-max(p.usualSpare, ampleSpare), 0)
-	part := spareShare
+	factor := 1.0
 	if p.starting {
-		part = startingShare
+		factor = startingFactor
 	}
-	share := calm * max(part*p.spare()+freed, leastShare)
+	share := calm * max(factor*spareShare*p.spare()+freed, factor*leastShare)
 	// Where most of the CPU is idle, queueing has some other cause, which the new version may cure.
 	share = max(share, (p.spare()-mostlyIdle)/(1-mostlyIdle))
 	if urgent {
