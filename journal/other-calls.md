@@ -1,7 +1,7 @@
 # Every feature, small and large
 
 **Problem.** The only figures for payloads, fan-out and bodies came from one process, with no socket, TLS or report to a manager. `bench/features` deploys a
-program to a real cluster and gives each feature a yardstick. [Performance](../docs/performance.md#other-calls) has today's figures.
+program to a real cluster and gives each feature a yardstick. [Performance](details/performance.md#other-calls) has today's figures.
 
 All runs were on 8 cores of a shared AMD EPYC virtual machine, at a load average of 5 to 35. The old code is `cf662b4`, and ran alternately with the new.
 
