@@ -184,7 +184,7 @@ func (g *Group) with(input func(*consensus.Core)) error {
 	}
 	work := g.core.Take()
 	if work.Round {
-		g.pace.Spend(now)
+		g.pace.SpendUnlessLone(now, work.Lone)
 	}
 	if g.core.Holding() {
 		g.pace.alarm.arm(g.pace.Wait(now))

@@ -146,12 +146,6 @@ func mayFit(jobs []*job) []*job {
 	return jobs
 }
 
-// paceBatches waits until another batch may start.
-func paceBatches(bucket *pace.Bucket) {
-	time.Sleep(bucket.Wait(time.Now()))
-	bucket.Spend(time.Now())
-}
-
 // refusal says that err, whatever its own outcome, kept a job from starting.
 func refusal(err error) error {
 	if err == nil || errors.Is(err, outcome.ErrRefused) {
@@ -167,7 +161,7 @@ func (s *server) runReads(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case first := <-s.reads:
-			paceBatches(&bucket)
+			time.Sleep(bucket.Wait(time.Now()))
 			began, jobs := time.Now(), s.reads.take([]*job{first}, s.readLimit.get())
 			err := s.viewRecords(ctx, requestsOf(jobs), func(v *shard.View) {
 				for _, j := range jobs {
@@ -176,6 +170,7 @@ func (s *server) runReads(ctx context.Context) {
 					}
 				}
 			})
+			bucket.SpendUnlessLone(began, len(jobs)+len(s.reads) == 1)
 			s.read.add(jobs, began, err)
 			s.readLimit.note(len(jobs), time.Since(began), err != nil)
 			endAll(slices.DeleteFunc(jobs, s.lockWaits.takeRead), err)
@@ -198,7 +193,8 @@ func (s *server) runWrites(ctx context.Context) {
 			case <-ctx.Done():
 			}
 		}
-		paceBatches(&bucket)
+		time.Sleep(bucket.Wait(time.Now()))
+		bucket.Spend(time.Now())
 		bucket.Every = intervalAfter(len(left) + len(s.writes))
 		left, backlog = s.runBatch(ctx, left)
 	}

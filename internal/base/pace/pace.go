@@ -17,6 +17,7 @@ type Bucket struct {
 	Burst int
 
 	full time.Time // when the whole burst will be allowed again
+	lone int       // how many batches in a row have had no company
 }
 
 // Wait returns how long it is until the next batch may start, or else at most 0.
@@ -28,4 +29,15 @@ func (b *Bucket) Wait(now time.Time) time.Duration {
 // longer than one interval.
 func (b *Bucket) Spend(now time.Time) {
 	b.full = now.Add(min(max(b.full.Sub(now), 0)+b.Every, time.Duration(b.Burst)*b.Every))
+}
+
+// SpendUnlessLone is Spend, but a caller who is alone does not wait for company that will not come.
+// Once Burst batches in a row have been lone, those that follow are free until one is not.
+func (b *Bucket) SpendUnlessLone(now time.Time, lone bool) {
+	if !lone {
+		b.lone = 0
+	} else if b.lone++; b.lone >= b.Burst {
+		return
+	}
+	b.Spend(now)
 }

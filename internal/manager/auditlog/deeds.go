@@ -37,6 +37,7 @@ var (
 		uint16(admin.OpBeginGeneration): "begin a generation",
 		uint16(admin.OpOrderRestore):    "restore the store",
 		uint16(admin.OpBeginCopy):       "restore a table",
+		uint16(admin.OpErasures):        "restore a table",
 		uint16(admin.OpNoteTable):       "restore a table",
 	}
 	storeDeeds = map[uint16]string{

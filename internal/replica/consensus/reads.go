@@ -28,7 +28,7 @@ func (c *Core) Confirm(tag any) {
 func (c *Core) startRound() {
 	r := &c.requests
 	if len(r.readers) > 0 && len(r.queued) == 0 && !c.held && len(r.rounds)-r.ended < maxRounds && c.leading() {
-		c.work.Round = true
+		c.work.Round, c.work.Lone = true, len(r.readers) == 1 && !c.work.Round
 		r.rounds, r.readers = append(r.rounds, readRound{r.readers, r.relayed}), nil
 		c.node.ReadIndex(nil) // Raft ends rounds in order
 	}

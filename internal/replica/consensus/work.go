@@ -29,8 +29,8 @@ type Work struct {
 	CatchUp bool
 	// Recall, if not zero, asks for the durable log from that index on. Then call Recalled.
 	Recall uint64
-	// Round says that a quorum round began, for the sake of Hold.
-	Round bool
+	// Round says that a quorum round began, for the sake of Hold. Lone says that it carries only one read.
+	Round, Lone bool
 }
 
 // Write is a change to the durable log.

@@ -102,6 +102,13 @@ func (l *load) run(ctx context.Context) error {
 		if err := l.fillCounters(ctx); err != nil {
 			return err
 		}
+	case "lone":
+		for end := time.Now().Add(l.duration); time.Now().Before(end) && ctx.Err() == nil; {
+			began := time.Now()
+			_, err := l.stores[0].Get(ctx, common())
+			l.note(began, err)
+		}
+		return l.failed
 	case "scan":
 		return l.scan(ctx)
 	case "hot":

@@ -32,7 +32,7 @@ type options struct {
 func main() {
 	var o options
 	flag.StringVar(&o.workload, "workload", "ledger",
-		"ledger (a claim, then its answer), insert, overwrite, read, scan, hot (each client swaps one key, as fast as it can), "+
+		"ledger (a claim, then its answer), insert, overwrite, read, lone (one client reads as fast as it can), scan, hot (each client swaps one key, as fast as it can), "+
 			"take (a transaction that takes from the same counter as all others) or booking (one with a claim, three takes and an insert)")
 	flag.StringVar(&o.beside, "beside", "", "a second workload, at the same rate, of which only the CPU is counted")
 	flag.StringVar(&o.engine, "engine", "embedded",
