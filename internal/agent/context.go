@@ -90,8 +90,13 @@ func Logger(ctx context.Context) *slog.Logger {
 // Draining returns a channel that is closed when ctx's replica should finish its
 // open-ended work. It is nil if ctx has no replica.
 func Draining(ctx context.Context) <-chan struct{} {
-	if f := frameOf(ctx); f != nil {
-		return f.versionState().ending(f.scope.agent.host.Ending(f.at.Node.Module)).Done()
+	f := frameOf(ctx)
+	if f == nil {
+		return nil
 	}
-	return nil
+	replica := f.scope.agent.host.Ending(f.at.Node.Module)
+	if w := f.scope.request.exchange; w != nil && w.ending == replica {
+		return f.versionState().farewell(w).Done()
+	}
+	return f.versionState().ending(replica).Done()
 }

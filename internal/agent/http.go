@@ -45,7 +45,7 @@ func (a *Agent) serveHTTP(ctx context.Context, x *relay.Exchange, undo *scratch.
 	w := &response{Exchange: x}
 	end, err := a.admit(ctx, e, a.graph.Route(x.Route).HandlerEntry(route.Module), 0, route.Pattern, func(f *frame, replica *host.Replica) error {
 		w.scope, w.ending, w.handler = f.scope, replica.Ending, replica.Handlers[x.Route]
-		f.scope.request.handler, f.scope.request.exchange, x.Waits = f, x, &f.at.Node.Waits
+		f.scope.request.handler, f.scope.request.exchange, x.Waits = f, w, &f.at.Node.Waits
 		setID(&f.scope.request.failures, x.RequestID())
 		w.startTiming()
 		w.keyParam, f.scope.txn, f.scope.metadata = route.KeyParam, transaction, f.scope.metadata.noting(undo)
@@ -75,6 +75,7 @@ func (a *Agent) serveHTTP(ctx context.Context, x *relay.Exchange, undo *scratch.
 	}
 	if w.unhook != nil {
 		w.unhook()
+		w.scope.versionState().openStreams.Add(-1)
 	}
 	if err != nil {
 		return relay.Result{}, a.locate(err)
@@ -141,7 +142,9 @@ type response struct {
 	handler http.Handler
 	status  int
 	unhook  func() bool
-	span    spans.Span
+	// farewell is set once it has asked when it should finish.
+	farewell atomic.Pointer[context.Context]
+	span     spans.Span
 	// weight is how many requests it stands for, if it is timed.
 	weight uint64
 	// keyed is set if the answer is to be stored, and cutShort once streamGrace has ended the handler's context.
@@ -265,7 +268,9 @@ func (w *response) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 
 func (w *response) openEnded() {
 	if w.unhook == nil {
-		w.unhook = context.AfterFunc(w.scope.versionState().ending(w.ending), func() {
+		e := w.scope.versionState()
+		e.openStreams.Add(1)
+		w.unhook = context.AfterFunc(e.farewell(w), func() {
 			time.AfterFunc(streamGrace, func() {
 				w.cutShort.Store(true)
 				w.scope.end()

@@ -14,7 +14,6 @@ import (
 	"github.com/placewell/placewell/internal/agent/txn"
 	"github.com/placewell/placewell/internal/base/lifetime"
 	"github.com/placewell/placewell/internal/base/outcome"
-	"github.com/placewell/placewell/internal/transport/relay"
 )
 
 // request is what all of one request's work in this process shares.
@@ -60,7 +59,7 @@ type request struct {
 	// handler is the frame of its HTTP handler, if that runs here. Only that frame has the
 	// exchange's values, since a method in another process would not.
 	handler  *frame
-	exchange *relay.Exchange
+	exchange *response
 	failures failureLog
 }
 

@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/placewell/placewell/internal/agent/decl"
 	"github.com/placewell/placewell/internal/agent/host"
@@ -61,20 +60,26 @@ func RunTasks(ctx context.Context, kind *task.Kind, method *decl.Method) {
 	}
 	a.runners.add(e.version)
 	a.config.Changed()
-	defer a.config.Changed()
-	defer a.runners.remove(e.version)
+	release := sync.OnceFunc(func() {
+		a.runners.remove(e.version)
+		a.config.Changed()
+	})
+	defer release()
+	// An attempt that hangs is awaited only until it counts as lost, by the timeout of its own kind.
+	over, end := context.WithCancel(context.Background())
+	defer end()
+	context.AfterFunc(ctx, func() {
+		if sleep.For(over, kind.LostAfter()) {
+			release()
+		}
+	})
 	runner.Run(ctx)
 }
 
 // AwaitAttempts returns once the last attempt at a task has ended, or counts as lost. It is for after Drain.
 func (a *Agent) AwaitAttempts() {
-	var longest time.Duration
-	for kind := range a.runners.places.Range {
-		longest = max(longest, kind.(*task.Kind).LostAfter())
-	}
-	giveUp := time.Now().Add(longest)
-	for ended := a.runners.ended.Next(); a.runners.oldest() != 0 && time.Now().Before(giveUp); ended = a.runners.ended.Next() {
-		sleep.AtMost(context.Background(), time.Until(giveUp), ended)
+	for ended := a.runners.ended.Next(); a.runners.oldest() != 0; ended = a.runners.ended.Next() {
+		<-ended
 	}
 }
 

@@ -3,6 +3,7 @@ package agent_test
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell"
@@ -38,4 +39,28 @@ func TestAnAttemptIsAwaitedLikeARequest(t *testing.T) {
 	if got := p.Status().Attempting; got != 0 {
 		t.Errorf("after the attempt, the status names version %d", got)
 	}
+}
+
+func TestAHungAttemptIsNotAwaitedForAnotherKindsTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		started, finish := make(chan struct{}), make(chan struct{})
+		defer close(finish)
+		hang := func(*struct{}, context.Context, int) error {
+			close(started)
+			<-finish
+			return nil
+		}
+		p := start(t, memory.New(), placewell.Define("chores", placewell.New[struct{}],
+			placewell.BindTask(chore, hang, placewell.Timeout(2*time.Second)),
+			placewell.BindTask(placewell.Task[int]("chores.Nightly"), hang, placewell.Timeout(time.Hour))))
+		p.run(stage(control.Serving), 0)
+		must.Pass(t, chore.Send(p.ctx, 1))
+		<-started
+		p.run(stage(control.Draining), 0)
+		began := time.Now()
+		p.AwaitAttempts()
+		if took, version := time.Since(began), p.Status().Attempting; took < 2*time.Second || took > time.Minute || version != 0 {
+			t.Errorf("after %v, the status names version %d", took, version)
+		}
+	})
 }

@@ -25,16 +25,19 @@ type versionState struct {
 	drain    context.CancelFunc
 	// superseded is closed when the process has taken a later version number.
 	superseded chan struct{}
+	// openStreams counts its event streams and upgraded connections.
+	openStreams atomic.Int64
 
 	mu sync.Mutex
 	// endings holds what ending has returned, by its argument.
 	endings map[context.Context]context.Context
+	waves   map[wave]context.Context
 }
 
 func newVersionState(stopping context.Context, version control.Version) *versionState {
 	e := &versionState{
 		version: version, serving: make(chan struct{}), superseded: make(chan struct{}),
-		endings: map[context.Context]context.Context{},
+		endings: map[context.Context]context.Context{}, waves: map[wave]context.Context{},
 	}
 	e.draining, e.drain = context.WithCancel(stopping)
 	return e

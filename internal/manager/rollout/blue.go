@@ -58,6 +58,19 @@ func (s *State) leaving() []Running {
 // inIncident reports whether the version that serves is a rollback.
 func (s *State) inIncident() bool { return s.rollout(s.Serving.Version).Rollback }
 
+// urgentWaits reports whether an urgent deploy is queued. The rollouts ahead of it then wait for no older version either.
+func (s *State) urgentWaits() bool {
+	return s.find(func(r Rollout) bool { return r.Urgent && r.Phase == Queued }).Version != 0
+}
+
+// givesWay reports whether a rollout that serves ends without waiting for blue, so that the fix behind it takes its turn.
+func (s *State) givesWay(r Rollout) bool {
+	if r.Rollback {
+		return s.unfinished() > 1
+	}
+	return s.urgentWaits() && !s.Standby
+}
+
 // mayGoBack reports whether blue's processes could be kept for a rollback. Those of a build
 // that a rollback has left are not, nor are any while an older version has yet to be fenced.
 func (s *State) mayGoBack() bool {
@@ -119,7 +132,7 @@ func (d *Driver) adopting(now clock.Time, wall time.Time, r Rollout, blue BlueFa
 }
 
 // startsEarly reports whether a queued rollout may start before blue is gone. A rollback may, and so
-// may the fix that follows it, since a bad build serves or a fault stands for as long as they wait.
+// may an urgent deploy and the fix that follows a rollback, since a bad build serves or a fault stands for as long as they wait.
 // A fix may use only half of the places, so that its own rollback has one.
 func (d *Driver) startsEarly(r Rollout) bool {
 	s := d.state
@@ -127,7 +140,7 @@ func (d *Driver) startsEarly(r Rollout) bool {
 	if !r.Rollback {
 		older, departed = MaxOlder/2, MaxDeparted/2
 	}
-	if s.Standby || len(s.Older) >= older || len(s.Departed) >= departed || !r.Rollback && !s.inIncident() {
+	if s.Standby || len(s.Older) >= older || len(s.Departed) >= departed || !r.Rollback && !s.inIncident() && !s.urgentWaits() {
 		return false
 	}
 	_, err := s.Check(r.Request) // its tables may need blue to be gone

@@ -187,8 +187,7 @@ func (d *Driver) step(now clock.Time, wall time.Time, facts Facts) Action {
 	switch {
 	case r.Phase == Queued && d.startsEarly(r):
 		return Action{Commit: s.start(r, wall)}
-	case r.Phase > Starting && r.Rollback && s.unfinished() > 1 && facts.Judging == "":
-		// A rollback has done its work once it serves, so the fix behind it takes its turn.
+	case r.Phase > Starting && facts.Judging == "" && s.givesWay(r):
 		return Action{Commit: s.edit(r.Version, func(_ *State, r *Rollout) { r.finish(facts.MaxHold, wall) })}
 	case s.Standby:
 		return d.standingBy(now, wall, r, facts)

@@ -10,8 +10,8 @@
 // The step into Draining is the cut, which cannot be undone. A rollout skips Retiring if
 // blue is kept as a standby, and a rollback that adopts blue's processes skips Starting.
 //
-// Two versions run at most, except in an incident: a rollback, and the deploy that follows
-// one, start without waiting for older versions to leave.
+// Two versions run at most, except in an incident: a rollback, the deploy that follows
+// one, and an urgent deploy start without waiting for older versions to leave.
 package rollout
 
 import (

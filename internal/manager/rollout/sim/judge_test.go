@@ -80,10 +80,17 @@ func (w *world) judgeKnown(state *rollout.State) {
 	}
 }
 
+// mayHurry reports whether the active rollout is a rollback, or is urgent, or has had an urgent deploy behind it.
+func mayHurry(state *rollout.State) bool {
+	active := state.Active()
+	urgent := func(r rollout.Rollout) bool { return r.Urgent && r.Version >= active.Version }
+	return active.Rollback || active.Version != 0 && slices.ContainsFunc(state.Rollouts, urgent)
+}
+
 func (w *world) judgeCommit(next *rollout.State) {
 	j, state := &w.judge, w.log.state
 	w.require(next.Serving.Version >= state.Serving.Version && next.Floor >= state.Floor, "control: the log went back")
-	inIncident := next.Active().Rollback || wentBack(next) || len(next.Older) > 0
+	inIncident := mayHurry(next) || wentBack(next) || len(next.Older) > 0
 	w.require(len(next.Versions()) <= 2 || inIncident && len(next.Versions()) <= 2+rollout.MaxOlder, "%d versions are to run", len(next.Versions()))
 	for _, old := range state.Versions() {
 		runs := func(v rollout.Staged) bool { return v.Version == old.Version || v.Adopted == old.Version }
@@ -156,7 +163,7 @@ func (w *world) judgeBlue(state, next *rollout.State) {
 		w.require(blue.Version >= state.Floor, "gone: %d is adopted after it was told to exit", blue.Version)
 		w.require(state.Standby || !w.log.reopens, "standby: the modules of %d are reopened before it has drained", blue.Version)
 	case next.Serving.Version != state.Serving.Version:
-		w.require(blue.Version == 0 || next.Active().Rollback || wentBack(state), "gone: a deploy is cut to beside %d", blue.Version)
+		w.require(blue.Version == 0 || mayHurry(next) || wentBack(state), "gone: a deploy is cut to beside %d", blue.Version)
 	case next.Standby && !state.Standby, next.Floor > state.Floor:
 		if next.Standby {
 			j.stoodBy[blue.Version] = w.now

@@ -52,6 +52,7 @@ func (w *world) deploy(rollback bool) (done func() bool) {
 	if earlier := w.log.state.Earlier; rollback && len(earlier) > 0 && w.queued%3 == 0 {
 		request.Target = earlier[0].Origin // as far back as there is to go
 	}
+	request.Urgent = !rollback && w.queued%5 == 4
 	w.queued++
 	w.log.wanted = append(w.log.wanted, request)
 	var seen *rollout.State

@@ -99,6 +99,22 @@ func TestARollbackWithNoStandbyAndItsFixWaitForNoDrain(t *testing.T) {
 	w.within(t, 2*time.Hour, "the drain", done)
 }
 
+func TestAnUrgentDeployAndThoseAheadOfItWaitForNoDrain(t *testing.T) {
+	t.Parallel()
+	for _, ahead := range []int{0, 1} {
+		w := servingWorld(rollout.DefaultStandby, false)
+		w.deployWithTimeout(time.Hour)
+		w.within(t, time.Second, "the cut", func() bool { return w.judge.newest == 2 })
+		for range ahead {
+			w.deploy(false)
+		}
+		done := w.deploy(false)
+		w.log.wanted[len(w.log.wanted)-1].Urgent = true
+		w.within(t, 4*time.Second, "the fix", func() bool { return int(w.judge.newest) == 3+ahead })
+		w.within(t, 2*time.Hour, "the drain", done)
+	}
+}
+
 func TestADeadMachineHoldsUpADrainForOneLease(t *testing.T) {
 	t.Parallel()
 	for _, cold := range []bool{false, true} {

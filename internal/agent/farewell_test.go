@@ -1,0 +1,43 @@
+package agent
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestStreamsEndOverATimeThatGrowsWithTheirNumber(t *testing.T) {
+	for streams, want := range map[int]struct {
+		within        time.Duration
+		mostInASecond int
+	}{3: {30 * time.Millisecond, 3}, 3000: {30 * time.Second, 200}, 9000: {longestFarewell, 350}} {
+		synctest.Test(t, func(t *testing.T) {
+			e, began := newVersionState(t.Context(), 1), time.Now()
+			ends := make([]time.Duration, streams)
+			var group sync.WaitGroup
+			for i := range streams {
+				w := &response{ending: context.Background()}
+				e.openStreams.Add(1)
+				told := e.farewell(w)
+				group.Go(func() {
+					<-told.Done()
+					if ends[i] = time.Since(began); e.farewell(w).Err() == nil {
+						t.Error("a request that asks again must wait again")
+					}
+				})
+			}
+			e.drain()
+			group.Wait()
+			bySecond := make([]int, 60)
+			for _, end := range ends {
+				bySecond[end/time.Second]++
+			}
+			if slices.Max(ends) > want.within || slices.Max(bySecond) > want.mostInASecond {
+				t.Errorf("%d streams ended within %v, and so many in each second: %v", streams, slices.Max(ends), bySecond)
+			}
+		})
+	}
+}
