@@ -91,6 +91,8 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [crashing-modules](crashing-modules.md) | Finding the module that crashes its process, and isolating it |
 | [standby](standby.md) | Keeping blue warm, and a rollback that adopts it |
 | [judging](judging.md) | Telling a bad build from bad luck, without a canary |
+| [sequential-judge](sequential-judge.md) | Finding small faults on hosts that stall and drift |
+| [secrets-apart](secrets-apart.md) | Secrets that belong to no version, in place of merged settings |
 | [accepted-work](accepted-work.md) | Timers against the routes' own, when green may begin, and kept settings |
 | [schema-changes](schema-changes.md) | Records that two versions share, schemas that return, and values that read back |
 | [one-form](one-form.md) | A record has one form, which supersedes the entry above |

@@ -1,7 +1,7 @@
 # Judging a release
 
 Promise 2 rules out a canary, so the two versions never serve side by side. What is left is a comparison of before and after, in which anything
-else that changes near the cut is a confounder. [The manual](../docs/rollouts.md#bad-releases) gives the present rules.
+else that changes near the cut is a confounder. [The manual](../docs/judging.md) gives the present rules, and [a later entry](sequential-judge.md) the tests that replaced the fixed limits.
 
 ## The problem
 

@@ -35,7 +35,7 @@ A rollback also goes on without a module that does not open. The process lists i
 The risk is a module that still worked in the bad version and cannot open in the earlier one. The command names it, and the rollback can be undone.
 
 **Settings.** A rollback used to restore them, and so brought back a revoked key. Keeping the serving file whole fails whenever the bad build added a setting, since unknown settings are errors.
-So each binary lists the settings that it knows, and a rollback keeps the serving values of those. A new field inside a nested table is not noticed, and then needs `--with-settings`.
+So each binary lists the settings that it knows, and a rollback keeps the serving values of those. A new field inside a nested table is not noticed, and then needs `--with-settings`. [Secrets](secrets-apart.md) have since replaced this.
 
 **A dead machine.** The drain waited for a silent gateway's longest route timeout, in case it was still answering. But a gateway checks its lease before every reply, so it
 is owed nothing once that has ended. The drain now waits for the lease alone, and a holder leaves the logged roster one lease later, which is what a new leader starts from.

@@ -1,7 +1,7 @@
-# Open: a good build is rolled back if a dependency fails just after its cut
+# A good build was rolled back when a dependency failed 0.3 s after its cut
 
-- **Found by:** a model reviewing the tests that had changed.
-- **How it showed:** In the model of the judge, a dependency that fails 0.3 s after the cut gets the build rolled back. It stood in v0.5.0.
-- **Cause:** A build that uses up a pool with its first requests gives the same counts, and [the judge](../judging.md) must not leave that one serving.
-- **Fix:** None. Only the rollback itself tells the two apart. Nothing is lost, and the deploy can be repeated.
-- **Test:** `TestAGoodBuildStandsIfADependencyFailsJustAfterItsCut` is an expected failure.
+- **Found by:** the judge's model.
+- **Cause:** A clean start needed one whole slot of 500 ms, however many requests had gone well in it.
+- **Fix:** If requests fail outright, the judge counts those of the first slot that went well. Ten for each machine make the verdict `doubtful`. A build that uses up a pool mostly leaves its requests waiting, and is
+  still rolled back. One that fails outright after its first tenth of a second is now only `doubtful`, as one that does so after half a second was before. [The design](../sequential-judge.md) has the alternatives.
+- **Test:** `TestAGoodBuildStandsIfADependencyFailsJustAfterItsCut` and `TestABuildThatUsesUpAPoolWithItsFirstRequestsIsUndone`.
