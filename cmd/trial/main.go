@@ -52,6 +52,7 @@ func main() {
 
 func programFlags(f *pflag.FlagSet, s *trial.Settings) {
 	f.Float64Var(&s.MemoryScale, "memory-scale", 1, "multiplies the memory of modules and machines alike")
+	f.BoolVar(&s.Contained, "contained", false, "declare every module Contained, so that each deploy is tried on copies of requests")
 	f.BoolVar(&s.NoState, "no-state", false, "leave out state operations and idempotency keys")
 }
 

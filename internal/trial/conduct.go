@@ -85,7 +85,7 @@ func (c *Conductor) Run(ctx context.Context) (*report.Report, error) {
 	if c.File == nil {
 		c.File = built.File
 	}
-	c.MemoryScale, c.NoState, c.Audit = built.MemoryScale, built.NoState, built.Audit
+	c.MemoryScale, c.NoState, c.Contained, c.Audit = built.MemoryScale, built.NoState, built.Contained, built.Audit
 	w, err := c.Workload()
 	if err != nil {
 		return nil, err

@@ -29,6 +29,8 @@ type Settings struct {
 	MemoryScale, TimeScale float64
 	Seed                   uint64
 	Audit, NoState         bool
+	// Contained declares every module so.
+	Contained bool
 	// Strict is as in history.Timeline.
 	Strict bool
 }
@@ -52,6 +54,9 @@ func (s *Settings) Workload() (*workload.Workload, error) {
 	}
 	w.ScaleMemory(s.MemoryScale)
 	w.ScaleTime(s.TimeScale)
+	for _, m := range w.Modules {
+		m.Contained = m.Contained || s.Contained
+	}
 	if s.NoState {
 		w.DropState()
 	}

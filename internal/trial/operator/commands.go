@@ -70,7 +70,7 @@ func (o *Operator) Command(ctx context.Context, w *workload.Workload) {
 		n, newest := o.begin(e, builds[i].Label)
 		running, returned := context.WithCancel(ctx)
 		wg.Go(func() {
-			o.give(ctx, n, e, builds[i])
+			o.give(ctx, n, w, e, builds[i])
 			returned()
 			watchdog.Reset(remaining())
 		})
@@ -131,11 +131,14 @@ func (o *Operator) begin(e workload.Event, build string) (n int, newest uint64) 
 	return len(o.commands) - 1, slices.Max(append(slices.Collect(maps.Keys(o.rollouts)), 0))
 }
 
-func (o *Operator) give(ctx context.Context, n int, e workload.Event, build program.Build) {
+func (o *Operator) give(ctx context.Context, n int, w *workload.Workload, e workload.Event, build program.Build) {
 	var err error
 	args, what := []string{"deploy", filepath.Join(o.Binaries, build.Label)}, "deploy "+build.Label+", schema "+e.Schema
 	if e.Do == workload.BadRelease {
 		what = "deploy " + build.Label + ": " + e.DescribeRelease()
+	}
+	if slices.ContainsFunc(w.Modules, func(m *workload.Module) bool { return m.Contained }) {
+		args = append(args, "--expect-change", "answer:build", "--expect-change", "answer:digest") // Both name the build.
 	}
 	if e.Do == workload.Rollback {
 		what = "rollback"

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 )
@@ -32,13 +33,18 @@ func touched(bytes int) []byte {
 // "ID PATH BUILD UNIX-NANOSECONDS".
 type Audit struct {
 	Dir string
+	// RequestID, if set, gives the framework's ID of a request. A copy of one is a request of its own, and is not recorded.
+	RequestID func(context.Context) string
 
 	once sync.Once
 	file *os.File
 	err  error
 }
 
-func (a *Audit) record(build, id, path string) error {
+func (a *Audit) record(ctx context.Context, build, id, path string) error {
+	if a.RequestID != nil && strings.HasPrefix(a.RequestID(ctx), "copy-") {
+		return nil
+	}
 	a.once.Do(func() {
 		if a.err = os.MkdirAll(a.Dir, 0o700); a.err == nil {
 			a.file, a.err = os.CreateTemp(a.Dir, "*.audit")

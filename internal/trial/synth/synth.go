@@ -110,7 +110,7 @@ func (m *Method) Serve(ctx context.Context, r Request) (Reply, error) {
 
 func (m *Method) run(ctx context.Context, r *Request) (Reply, error) {
 	if a := m.Build.Audit; a != nil {
-		if err := a.record(m.Build.Label, r.ID, r.Path); err != nil {
+		if err := a.record(ctx, m.Build.Label, r.ID, r.Path); err != nil {
 			return Reply{}, err
 		}
 	}

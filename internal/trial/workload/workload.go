@@ -42,9 +42,10 @@ type Module struct {
 	StartMS   float64 `json:"start_ms"`
 	Sharded   bool    `json:"sharded"`
 	// MaxShare is nil if the module may run on every machine.
-	MaxShare *float64  `json:"max_share"`
-	Isolated bool      `json:"isolated"`
-	Methods  []*Method `json:"methods"`
+	MaxShare  *float64  `json:"max_share"`
+	Isolated  bool      `json:"isolated"`
+	Contained bool      `json:"contained"`
+	Methods   []*Method `json:"methods"`
 }
 
 // Method works, waits, does its state operation and then makes its calls.
