@@ -113,7 +113,12 @@ func (c *callState) begin(ctx context.Context, m *decl.Method) (err error) {
 	if !clock.Before(a.lease.end()) && !a.lease.valid() {
 		return errNoLease
 	}
-	s.request.heartbeat.noteActive()
+	if beat := s.request.heartbeat; beat != nil { // It is background work, whose context a module may have kept.
+		beat.noteActive()
+		if err := refuseCopy(ctx); err != nil {
+			return err
+		}
+	}
 	if !s.lasts() {
 		if err := c.checkScope(); err != nil {
 			return err

@@ -29,7 +29,7 @@ func (c *rolloutRunner) tryOnCopies(state *rollout.State, next *placer, machines
 		return nil
 	}
 	placement := next.placement.Load()
-	known := mirroring.Facts{Runnable: placement != nil && placement.Ready && !facts.Overloaded}
+	known := mirroring.Facts{Runnable: placement != nil && placement.Ready && !facts.Overloaded, Ready: facts.Ready}
 	if time.Since(c.began) > reportsForRates*reportEvery(machines) {
 		known.PerSecond = []float64{}
 		for _, route := range c.traffic.Routes(time.Now(), &old.Program) {

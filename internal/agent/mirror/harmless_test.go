@@ -52,16 +52,24 @@ func TestACopyCannotUseAContextThatItsModuleHasKept(t *testing.T) {
 			return <-done
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			b := serving(func(d *desk, _ context.Context) (any, error) { return nil, misuse(d.opened) })
-			s := openShop(t, layouts["together"], b, b)
-			sample := s.request("/other", http.StatusOK)
-			posted := b.posted.Load()
-			if s.wantStopped(sample, agent.KeptContext); b.posted.Load() != posted {
-				t.Error("a copy has reached the office")
-			}
-			s.request("/other", http.StatusOK)
-		})
+		for whose, kept := range map[string]func(*desk) context.Context{
+			"open": func(d *desk) context.Context { return d.opened },
+			"background": func(d *desk) context.Context {
+				must.Eventually(t, "the background work has begun", func() bool { return d.working.Load() != nil })
+				return *d.working.Load()
+			},
+		} {
+			t.Run(name+"/"+whose, func(t *testing.T) {
+				b := serving(func(d *desk, _ context.Context) (any, error) { return nil, misuse(kept(d)) })
+				s := openShop(t, layouts["together"], b, b)
+				sample := s.request("/other", http.StatusOK)
+				posted := b.posted.Load()
+				if s.wantStopped(sample, agent.KeptContext); b.posted.Load() != posted {
+					t.Error("a copy has reached the office")
+				}
+				s.request("/other", http.StatusOK)
+			})
+		}
 	}
 }
 

@@ -56,7 +56,17 @@ type build struct {
 	posted atomic.Int64
 }
 
-type desk struct{ opened context.Context } //nolint:containedctx // a test misuses it
+type desk struct {
+	// A test misuses these. The second is that of its background work.
+	opened  context.Context //nolint:containedctx
+	working atomic.Pointer[context.Context]
+}
+
+func (d *desk) work(ctx context.Context) error {
+	d.working.Store(&ctx)
+	<-ctx.Done()
+	return nil
+}
 
 const price = 100
 
@@ -80,10 +90,10 @@ func (b *build) order(_ *desk, w http.ResponseWriter, r *http.Request) {
 }
 
 func (b *build) modules() []placewell.Module {
-	open := func(ctx context.Context) (*desk, error) { return &desk{ctx}, nil }
+	open := func(ctx context.Context) (*desk, error) { return &desk{opened: ctx}, nil }
 	other := func(d *desk, w http.ResponseWriter, r *http.Request) { b.other(d, w, r) }
 	return []placewell.Module{
-		placewell.Define("desk", open, placewell.Contained(),
+		placewell.Define("desk", open, placewell.Contained(), placewell.Background((*desk).work),
 			placewell.Route("POST /atomic/{id}", b.order, placewell.Atomic()),
 			placewell.Route("POST /plain/{id}", b.order),
 			placewell.Route("POST /other", other)),

@@ -12,8 +12,8 @@ import (
 	"github.com/placewell/placewell/internal/manager/quotes"
 )
 
-// The bounds on the fields that are named for a route, and on the routes that a failure describes.
-const mostListed, mostFindings = 6, 4
+// The bounds on the fields that are named for a route, on the routes that a failure describes, and on those that are listed as tried.
+const mostListed, mostFindings, mostTried = 6, 4, 12
 
 // SplitExpected divides a value of --expect-change into a route's pattern and a field. It has either or both.
 func SplitExpected(name string) (pattern, field string) {
@@ -123,6 +123,9 @@ func (w *Watch) Report() string {
 		}
 	}
 	var lines []string
+	if more := len(tried) - mostTried; more > 0 {
+		tried = append(tried[:mostTried], fmt.Sprintf("and %d more routes", more))
+	}
 	if len(tried) > 0 {
 		lines = append(lines, "tried on copies of requests: "+strings.Join(tried, ", "))
 	}

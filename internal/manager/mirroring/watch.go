@@ -63,8 +63,8 @@ type Config struct {
 type Facts struct {
 	// PerSecond is the recent rate of each of the old version's routes. It is nil if that is not known yet.
 	PerSecond []float64
-	// Runnable says that every module of the new version has enough replicas.
-	Runnable bool
+	// Runnable says that every module of the new version has enough replicas, and the fleet room. Ready says that only the watch holds back the cut.
+	Runnable, Ready bool
 }
 
 // Verdict is the state of a watch. The version may be cut to unless Waiting or Failed is set.
@@ -82,6 +82,7 @@ type Watch struct {
 	tallies map[control.Incarnation]control.MirrorTally
 	// began is when samples were first ordered, running when their copies were, and failed when those first decided against the version.
 	began, running, failed clock.Time
+	stepped                clock.Time
 	orders                 *control.Mirror
 	over                   bool
 }
@@ -178,12 +179,16 @@ func (w *Watch) Step(now clock.Time, facts Facts) Verdict {
 		return Verdict{Failed: w.failure()}
 	}
 	w.addUp()
-	if facts.Runnable && w.running == 0 {
+	switch {
+	case facts.Runnable && w.running == 0:
 		w.running = now
 		for i := range w.routes {
 			w.routes[i].atHand = w.routes[i].Waiting
 		}
+	case !facts.Runnable && w.running != 0:
+		w.running = w.running.Add(now.Sub(w.stepped)) // Its time does not run out meanwhile.
 	}
+	w.stepped = now
 	rates, waits := w.rates(now, facts), false
 	for i := range w.routes {
 		r := &w.routes[i]
@@ -196,8 +201,10 @@ func (w *Watch) Step(now clock.Time, facts Facts) Verdict {
 			return Verdict{Failed: w.failure()}
 		}
 	}
-	w.order(rates)
-	if !waits {
+	if w.over = !waits && facts.Ready; w.over { // A later sample must not call off a cut that is being confirmed.
+		return Verdict{}
+	}
+	if w.order(rates); !waits {
 		return Verdict{Orders: w.orders}
 	}
 	return Verdict{Orders: w.orders, Waiting: "trying it on copies of requests"}

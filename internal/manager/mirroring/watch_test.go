@@ -257,3 +257,23 @@ func TestANewLeaderDoesNotTakeItsIgnoranceForAnIdleProgram(t *testing.T) {
 		t.Error("it should wait just until the gateways have had time to count")
 	}
 }
+
+func TestTheWatchStandsStillWithoutRoomAndIsOverOnceItHasPassed(t *testing.T) {
+	w, busy := New(0, Config{Old: shop(1, 1), New: shop(2, 1)}), []float64{1000}
+	tell := func(r control.RouteTally) {
+		w.Tell(1, control.MirrorTally{Version: 2, Elapsed: time.Second, Routes: []control.RouteTally{r}})
+	}
+	tell(control.RouteTally{Requests: 1000, Waiting: 100})
+	w.Step(1, Facts{PerSecond: busy, Runnable: true})
+	w.Step(clock.Time(time.Hour), Facts{PerSecond: busy})
+	ready := Facts{PerSecond: busy, Runnable: true, Ready: true}
+	if w.Step(clock.Time(time.Hour+tick), ready).Waiting == "" {
+		t.Error("an overload has used up the time for copies")
+	}
+	for _, tally := range []control.RouteTally{{Requests: 1000, Compared: enough}, {Requests: 1000, Compared: enough, Repeating: 1}} {
+		tell(tally)
+		if v := w.Step(clock.Time(time.Hour+2*tick), ready); v != (Verdict{}) {
+			t.Errorf("after %+v, the verdict is %+v", tally, v)
+		}
+	}
+}
