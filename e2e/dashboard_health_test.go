@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/dashboard"
 	"github.com/placewell/placewell/internal/manager/dashboard/dashboardtest"
+	"github.com/placewell/placewell/internal/manager/planner"
 )
 
 // figureOf gives the tone and the text of the figure with a label.
@@ -61,6 +63,24 @@ func TestTheFirstScreenTellsOfMembersInTrouble(t *testing.T) {
 	b.expect(figureOf("Store servers"), "bad: 6 of 9")
 	b.expect(figureOf("Programs"), ": running")
 	b.expect(`[text("#replicas h2:has(.bad)"), count("#replicas .badge.good"), text("#unwell").includes("has stopped")]`, "Store shard 2 stopped,9,true")
+}
+
+func TestTheFirstScreenNamesADeadZoneAndAnOverload(t *testing.T) {
+	t.Parallel()
+	view := calm()
+	view.ZoneLoss = &planner.ZoneLoss{Zone: "b", MachinesNeeded: 6}
+	for i := range view.Machines {
+		view.Machines[i].Zone, view.Machines[i].CPU = "<b>"+strconv.Itoa(i), 0.95
+	}
+	view.Machines[0].State, view.Shapes = admin.MachineExpired, nil
+	view.Routes[7].Recent.Outcomes["refused"] = 30
+	view.Notices = []notice.Notice{{Subject: notice.Subject{Kind: notice.RouteOverloaded}, Since: view.Now, Times: 1}}
+	b := openDashboard(t, view)
+	b.screenshot("zone-down")
+	b.expect(`all(".headline.bad").every(seen) && text(".headline b")`, "Zone <b>0 is down.|Gateways are refusing requests for overload.")
+	b.expect(`text(".headline").endsWith("short of CPU, with 95% in use. Recent refusals: GET /r7 (30).")`, true)
+	b.expect(figureOf("Conditions"), "warn: see below")
+	b.expect(figureOf("Survives another zone's loss"), "bad: no needs 6 machines")
 }
 
 func TestWhatTheLeaderDoesNotKnowIsUnknown(t *testing.T) {

@@ -40,6 +40,7 @@ func TestEachZoneIsDrainedInTurnUnderLoad(t *testing.T) {
 			leads := func(r admin.Replica) bool { return r.Zone == m.Zone && r.State == "leader" }
 			return s.machine(m.Name).State == admin.MachineDrained && !slices.ContainsFunc(slices.Concat(s.Managers, s.Shards[0]), leads)
 		})
+		contains(t, c.ok("status"), "Zone "+m.Zone+" is drained. The other machines, 2 of 3,")
 		if passesHealthCheck(m) {
 			t.Errorf("the gateway of %s passes its health check", m.Zone)
 		}
@@ -52,6 +53,23 @@ func TestEachZoneIsDrainedInTurnUnderLoad(t *testing.T) {
 	c.ok("drain", "--zone", "zone3")
 	contains(t, c.fails("drain", "--zone", "zone1"), "no machine outside zone zone1")
 	finish()
+}
+
+func TestStatusNamesADeadZoneAndADeadFleet(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Managers: 3, Machines: 3, Zones: 3})
+	c.awaitSettled()
+	says := func(text string) (status string) {
+		must.Eventually(t, "the status says "+text, func() bool { status = c.ok("status"); return strings.HasPrefix(status, text) })
+		return status
+	}
+	c.Machines[0].Kill()
+	says("Zone zone1 is down. The other machines, 2 of 3, run every module")
+	c.Machines[1].Kill()
+	c.Machines[2].Kill()
+	if status := says("No machine is up."); strings.Contains(status, "moving") {
+		t.Errorf("with no machine, the status is:\n%s", status)
+	}
 }
 
 func TestRestartInBatchesUnderLoad(t *testing.T) {

@@ -55,4 +55,7 @@ From 25 s on, two of shard 14's three hosts lost 35 to 57% of their time, so no 
 rose from the usual 11,300 a second to 22,000 and then 36,000, and the shard stayed slow for a minute. Transactions timed out after 5 s, 771,653 attempts were told `running`, and four other shards had calls forwarded.
 Gateways refused 28,829 attempts, some on routes that use no store, and the rollout waited "since the fleet is overloaded" at 51% CPU.
 
+The likely amplifier is the clients. Their 1.15 million extra attempts in that minute are 19,000 a second, which is the size of the rise, and each asks the store about its key again. The store's counters do not tell
+the kinds of write apart, so that is not proved. The store's own client resends nothing while a call is merely slow, but an operation that has met a lock asks again every 0.1 s.
+
 A wrong guess was that the shard held the hottest key. Every shard took 9,500 to 14,900 writes a second, and shard 14 was in the middle.

@@ -32,12 +32,15 @@ func statusCommand() *cobra.Command {
 		showMachines(out, s.Machines, *everyMachine || len(s.Machines) <= shortList)
 		showPlacement(out, s.Status)
 		showRoutes(out, s.Routes)
-		showBacklogs(out, s.Tasks)
+		showBacklogs(out, s.Tasks, s.NoMachineReports())
 		showRollouts(out, s.Rollouts[max(0, len(s.Rollouts)-3):])
 	})
 }
 
 func showSummary(out io.Writer, s clusterStatus) {
+	for _, h := range s.Headlines(time.Now()) {
+		fmt.Fprintln(out, printable(h.Title+" "+h.Text))
+	}
 	if s.Serving == 0 {
 		fmt.Fprintln(out, "serving   nothing yet")
 	} else {

@@ -24,8 +24,12 @@ func taskCommand() *cobra.Command {
 	return cmd
 }
 
-func showBacklogs(out io.Writer, backlogs []queue.Backlog) {
-	t := newTable(out, "TASK", "WAITING", "DUE", "LATE BY", "RUNNING", "FAILED", "HELD")
+func showBacklogs(out io.Writer, backlogs []queue.Backlog, noMachine bool) {
+	running := "RUNNING"
+	if noMachine {
+		running = "INTERRUPTED"
+	}
+	t := newTable(out, "TASK", "WAITING", "DUE", "LATE BY", running, "FAILED", "HELD")
 	for _, b := range backlogs {
 		t.row(b.Kind, b.Waiting.String(), b.Due.String(), b.Late().String(), b.Running.String(), b.Failed.String(), b.Held.String())
 	}

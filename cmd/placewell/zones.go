@@ -12,7 +12,11 @@ import (
 
 func showZones(out io.Writer, s admin.Status) {
 	if s.ZoneLoss != nil {
-		fmt.Fprintln(out, "zones     the fleet", printable(s.ZoneLoss.String()))
+		fleet := "the fleet"
+		if len(s.ZonesOut()) > 0 {
+			fleet = "what is left of the fleet"
+		}
+		fmt.Fprintln(out, "zones    ", fleet, printable(s.ZoneLoss.String()))
 	}
 	for _, zone := range slices.Sorted(maps.Keys(s.Withheld)) {
 		fmt.Fprintf(out, "zones     %s gets %.0f%% of its share of the work\n", printable(zone), 100*(1-s.Withheld[zone]))

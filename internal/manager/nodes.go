@@ -202,16 +202,19 @@ func (s *session) report(_ context.Context, report control.Report) (control.None
 		return control.None{}, nil
 	}
 	s.link.Measure(report)
-	s.traffic.AddTurnedAway(time.Now(), report.TurnedAway)
 	_, placers := s.running()
 	// A first report also has the traffic of the time without a leader, so it shows no rate.
-	count := s.traffic.AddEarlier
-	if s.hasReported.Swap(true) {
-		count = s.traffic.Add
+	first := !s.hasReported.Swap(true)
+	if !first {
 		for _, p := range placers {
 			p.observe(machine.Name, report)
 		}
 	}
+	earlier, count := first || !s.traffic.Covers(time.Now(), report.Elapsed), s.traffic.Add
+	if earlier {
+		count = s.traffic.AddEarlier
+	}
+	s.traffic.AddTurnedAway(time.Now(), report.TurnedAway, earlier)
 	for _, profile := range report.Profiles {
 		if release := s.releaseOf(profile.Version); release != nil {
 			count(time.Now(), &release.Program, profile)

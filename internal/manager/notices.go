@@ -2,7 +2,6 @@ package manager
 
 import (
 	"cmp"
-	"math"
 
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/manager/fleet"
@@ -25,5 +24,5 @@ func (r *leaderState) allNotices(snapshot fleet.Snapshot) []notice.Notice {
 		}
 		lists = append(lists, list)
 	}
-	return notice.Merge(math.MaxInt, lists...)
+	return notice.Join(lists...)
 }

@@ -44,9 +44,9 @@ func (r *leaderState) status(context.Context, struct{}) (admin.Status, error) {
 			continue
 		}
 		if slices.ContainsFunc(snapshot.Nodes, func(n fleet.Node) bool { return n.Up }) {
-			status.Edges, status.HotEdges = summary.Edges, summary.HotEdges
+			status.Edges, status.HotEdges, status.Pending = summary.Edges, summary.HotEdges, summary.Pending
 		}
-		status.Pending, status.Problem = summary.Pending, summary.Problem
+		status.Problem = summary.Problem
 		status.ZoneLoss = withGroups(summary.ZoneLoss, r.healer.round.Load().view)
 		status.Routes = r.traffic.Routes(time.Now(), &p.release.Program)
 		status.TurnedAway = r.traffic.TurnedAway(time.Now()).Recent.Failed

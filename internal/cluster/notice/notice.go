@@ -26,6 +26,9 @@ const (
 // KeyContended is the kind of notice that names a key for which transactions queue.
 const KeyContended = "key_contended"
 
+// RouteOverloaded is the kind of notice that counts a gateway's refusals for overload.
+const RouteOverloaded = "route_overloaded"
+
 // TaskFailing is the kind of notice that counts the times when a replica's tasks of one kind, named by Job, were all failing.
 const TaskFailing = "task_failing"
 
@@ -135,21 +138,24 @@ func (b *Board) List() []Notice {
 	return Merge(Most, slices.Collect(maps.Values(b.notices)))
 }
 
-// Merge joins lists into a new one of at most limit notices, each of bounded size,
-// without the actions that are over. Conditions come first, oldest first, and then
-// actions, latest first. The limit drops the last.
+// Merge is Join for lists that anyone may have written. It returns at most limit notices, each of bounded size. The limit drops the last.
 func Merge(limit int, lists ...[]Notice) []Notice {
-	var merged []Notice
-	for _, list := range lists {
-		for _, n := range list {
-			if !n.Action() || time.Since(n.Since) < ActionsLast {
-				n.Subject, n.Text = n.clipped(), clip(n.Text, MaxTextBytes)
-				merged = append(merged, n)
-			}
-		}
+	merged := Join(lists...)
+	merged = merged[:min(limit, len(merged))]
+	for i, n := range merged {
+		merged[i].Subject, merged[i].Text = n.clipped(), clip(n.Text, MaxTextBytes)
 	}
-	slices.SortFunc(merged, compare)
-	return merged[:min(limit, len(merged))]
+	return merged
+}
+
+// Join makes one new list of several, without the actions that are over. Conditions come first, oldest first, and then actions, latest first.
+func Join(lists ...[]Notice) []Notice {
+	joined := slices.DeleteFunc(slices.Concat(lists...), func(n Notice) bool { return n.Action() && time.Since(n.Since) >= ActionsLast })
+	if len(joined) == 0 {
+		return nil
+	}
+	slices.SortFunc(joined, compare)
+	return joined
 }
 
 func compare(a, b Notice) int {

@@ -26,6 +26,8 @@ func (p page) figures() []figure {
 	}
 	if n := p.Events.Conditions; n > 0 {
 		standing.Value, standing.Tone = strconv.Itoa(n), p.Events.Top[0].Tone
+	} else if len(p.Headlines) > 0 && !p.Traffic.Unheard {
+		standing.Value, standing.Tone = "see below", "warn"
 	}
 	figures := []figure{
 		p.serving(), requests, p.Traffic.Failures.figure(p.gap()), p.programs(), standing,
@@ -58,6 +60,9 @@ func (p page) BackupAge() figure {
 
 func (p page) zoneLoss() figure {
 	f := figure{Label: "Survives a zone's loss", Value: "yes", Tone: "good", Note: fmt.Sprintf("needs %d machines", p.ZoneLoss.MachinesNeeded)}
+	if len(p.ZonesOut()) > 0 {
+		f.Label = "Survives another zone's loss"
+	}
 	switch loss := p.ZoneLoss; {
 	case p.Traffic.Unheard:
 		f.Value, f.Tone, f.Note = "unknown", "quiet", ""

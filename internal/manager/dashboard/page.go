@@ -11,16 +11,17 @@ import (
 // page is what the templates are given.
 type page struct {
 	View
-	Focus    focus
-	Figures  []figure
-	Traffic  routeTable
-	Timeline timeline
-	Events   events
-	Mates    []mates
-	Groups   []group
-	Replicas map[string]int
-	Graph    graph
-	Fleet    fleet
+	Focus     focus
+	Headlines []admin.Headline
+	Figures   []figure
+	Traffic   routeTable
+	Timeline  timeline
+	Events    events
+	Mates     []mates
+	Groups    []group
+	Replicas  map[string]int
+	Graph     graph
+	Fleet     fleet
 	// Unseated has the servers that are in no group.
 	Unseated []admin.Server
 }
@@ -70,6 +71,7 @@ func newPage(v View, query url.Values) page {
 	p.Mates, p.Events = matesOf(p.Focus.Module, v.Shapes), newEvents(v)
 	p.Unseated = slices.DeleteFunc(slices.Clone(v.Servers), func(s admin.Server) bool { return s.Group != "" })
 	p.Traffic.Unheard = p.Fleet.Down.Count == len(v.Machines)
+	p.Headlines = v.Status.Headlines(v.Now)
 	p.Figures = p.figures()
 	return p
 }

@@ -23,3 +23,21 @@ func TestASteadyRateStaysSteadyAfterAChangeOfLeader(t *testing.T) {
 		t.Errorf("50 requests a second and 350 in all read %.0f and %d", route.Recent.PerSecond, route.Requests)
 	}
 }
+
+func TestTheRequestsOfAPauseMakeNoRate(t *testing.T) {
+	var m Meter
+	now := time.Now()
+	report := func(elapsed time.Duration) {
+		now = now.Add(elapsed)
+		m.AddTurnedAway(now, 50*uint64(elapsed/time.Second), !m.Covers(now, elapsed))
+	}
+	for _, pause := range []time.Duration{time.Second, 8 * time.Second, time.Minute} {
+		report(pause)
+		for range 9 {
+			report(time.Second)
+		}
+		if rate := m.TurnedAway(now).Recent.PerSecond; rate < 50 || rate > 56 {
+			t.Errorf("after a pause of %v, 50 requests a second read %.0f", pause, rate)
+		}
+	}
+}

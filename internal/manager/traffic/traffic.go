@@ -54,7 +54,15 @@ func (m *Meter) Add(now time.Time, program *control.Program, profile control.Pro
 	m.add(now, program, profile, false)
 }
 
-// AddEarlier is Add for a profile that covers an unknown time. Its requests count in no rate.
+// Covers reports whether recent traffic goes back that far. It does not just after a time with no reports, as when the leader was paused.
+func (m *Meter) Covers(now time.Time, elapsed time.Duration) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.roll(now)
+	return elapsed <= max(now.Sub(m.beganBefore), 2*time.Second)
+}
+
+// AddEarlier is Add for a profile that covers an unknown or longer time. Its requests count in no rate.
 func (m *Meter) AddEarlier(now time.Time, program *control.Program, profile control.Profile) {
 	m.add(now, program, profile, true)
 }
@@ -96,8 +104,8 @@ func (m *Meter) add(now time.Time, program *control.Program, profile control.Pro
 }
 
 // AddTurnedAway counts requests that a gateway refused before they had a route. Those of an
-// outage of the managers arrive together when it ends.
-func (m *Meter) AddTurnedAway(now time.Time, requests uint64) {
+// outage of the managers arrive together when it ends, and are earlier as for AddEarlier.
+func (m *Meter) AddTurnedAway(now time.Time, requests uint64, earlier bool) {
 	if requests == 0 {
 		return
 	}
@@ -109,6 +117,9 @@ func (m *Meter) AddTurnedAway(now time.Time, requests uint64) {
 	for _, c := range []*counts{&r.total, &r.latest, &r.step} {
 		c.add(requests, 0, map[string]uint64{"refused": requests}, nil)
 		c.failed += requests
+		if earlier {
+			c.earlier += requests
+		}
 	}
 }
 

@@ -78,7 +78,7 @@ func TestARouteOutlastsTheBuildThatAddedIt(t *testing.T) {
 	bad := &control.Program{Routes: []control.Route{{Pattern: "/new"}}}
 	var m Meter
 	now := time.Unix(1000, 0)
-	m.AddTurnedAway(now, 1)
+	m.AddTurnedAway(now, 1, false)
 	m.Add(now, bad, control.Profile{Routes: []control.RouteTraffic{{Requests: 9}}})
 	m.Keep(now, []*control.Program{serving})
 	if got := m.Routes(now, serving); len(got) != 2 || got[0].Removed || !got[1].Removed || got[1].Recent.Failed != 9 {
