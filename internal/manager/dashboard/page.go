@@ -71,7 +71,7 @@ func newPage(v View, query url.Values) page {
 	p.Mates, p.Events = matesOf(p.Focus.Module, v.Shapes), newEvents(v)
 	p.Unseated = slices.DeleteFunc(slices.Clone(v.Servers), func(s admin.Server) bool { return s.Group != "" })
 	p.Traffic.Unheard = p.Fleet.Down.Count == len(v.Machines)
-	p.Headlines = v.Status.Headlines(v.Now)
+	p.Headlines = v.Headlines(v.Now)
 	p.Figures = p.figures()
 	return p
 }
