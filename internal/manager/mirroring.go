@@ -8,6 +8,7 @@ import (
 	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager/mirroring"
+	"github.com/placewell/placewell/internal/manager/quotes"
 	"github.com/placewell/placewell/internal/manager/rollout"
 )
 
@@ -65,7 +66,9 @@ func (c *rolloutRunner) noteTried(next *rollout.State) *rollout.State {
 	if active.Version != m.version || active.Phase != rollout.Starting || next.Serving.Version != m.version && !m.watch.Failed() {
 		return next
 	}
-	return next.Tried(m.version, m.watch.Report())
+	report := m.watch.Report()
+	c.Logger.Info("copies of requests", "version", m.version, "report", quotes.Omit(report))
+	return next.Tried(m.version, report)
 }
 
 func (s *session) tellMirrored(_ context.Context, tally control.MirrorTally) (control.None, error) {

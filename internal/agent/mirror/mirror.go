@@ -205,68 +205,70 @@ func (w *watch) nextRoute(took time.Duration) int {
 // A sample on which the new version differs gets up to so many rounds. Noise does not repeat, and a cache is cold only once.
 const maxRounds = 4
 
-// try runs a sample's rounds, and adds them to the tally.
+// try runs a sample's rounds. It tallies each as it ends, since those of a slow request would together outlast the watch.
 func (w *watch) try(ctx context.Context, sample gateway.Sample, old Target, expected []string) {
 	tally := &w.routes[sample.Route].tally
 	snapshot := scratch.NewSnapshot(w.Source, sample.Undo, sample.Failed)
 	var rounds []Round
-	var stopped scratch.Cause
-	for repeat := true; repeat && len(rounds) < maxRounds; {
-		var round Round
-		if round, stopped = Run(ctx, sample, snapshot, [3]Target{old, {w.Gateway, w.version}, old}, expected); stopped != "" {
-			break
+	for again := true; again; {
+		round, stopped := Run(ctx, sample, snapshot, [3]Target{old, {w.Gateway, w.version}, old}, expected)
+		again = stopped == "" && (len(round.Differed) > 0 || round.slow) && len(rounds)+1 < maxRounds
+		w.mu.Lock()
+		if len(rounds) == 0 {
+			tally.Running--
+		} else {
+			tally.Repeating--
 		}
-		repeat = len(round.Differed) > 0 || round.slow
-		if rounds = append(rounds, round); repeat && len(rounds) == 1 {
-			w.mu.Lock()
+		switch {
+		case stopped == "":
+			addRound(tally, rounds, round)
+		case len(rounds) > 0:
+		case stopped == scratch.Fault:
+			tally.Faults++
+		default:
+			update(&tally.Stopped, string(stopped), func(n *int) { *n++ })
+		}
+		if rounds = append(rounds, round); again {
 			tally.Repeating++
-			w.mu.Unlock()
+		} else {
+			w.running--
 		}
-	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.running--
-	tally.Running--
-	if len(rounds) > 0 && (len(rounds[0].Differed) > 0 || rounds[0].slow) {
-		tally.Repeating--
-	}
-	switch {
-	case len(rounds) > 0:
-		addRounds(tally, rounds)
-	case stopped == scratch.Fault:
-		tally.Faults++
-	default:
-		update(&tally.Stopped, string(stopped), func(n *int) { *n++ })
+		w.mu.Unlock()
 	}
 	w.news.Ring()
 }
 
-// addRounds counts one sample.
-func addRounds(tally *control.RouteTally, rounds []Round) {
-	tally.Compared++
-	if len(rounds) == maxRounds && !slices.ContainsFunc(rounds, func(r Round) bool { return !r.slow }) {
-		last := rounds[len(rounds)-1]
-		tally.Slow, tally.OldTime, tally.NewTime = tally.Slow+1, tally.OldTime+last.oldTime, tally.NewTime+last.newTime
+// addRound counts a round of a sample, given the earlier ones.
+func addRound(tally *control.RouteTally, earlier []Round, round Round) {
+	if len(earlier) == 0 {
+		tally.Compared++
+	}
+	if round.slow && len(earlier) == maxRounds-1 && !slices.ContainsFunc(earlier, func(r Round) bool { return !r.slow }) {
+		tally.Slow, tally.OldTime, tally.NewTime = tally.Slow+1, tally.OldTime+round.oldTime, tally.NewTime+round.newTime
+	}
+	// Any process may be lost or paused once, whatever its version.
+	if len(earlier) == 0 && round.unanswered {
+		return
+	}
+	if len(earlier) > 0 && earlier[0].unanswered {
+		earlier = earlier[1:]
 	}
 	fields := map[string]control.FieldTally{}
-	for i, round := range rounds {
-		// Any process may be lost or paused once, whatever its version.
-		if round.unanswered && (i == 0 || !rounds[i-1].unanswered) {
-			continue
+	for _, name := range withAny(round.Differed) {
+		field := control.FieldTally{Differed: 1, Example: round.id}
+		if !slices.ContainsFunc(earlier, func(r Round) bool { return slices.Contains(withAny(r.Differed), name) }) {
+			field.Samples = 1
 		}
-		for _, name := range withAny(round.Differed) {
-			fields[name] = fields[name].Add(control.FieldTally{Differed: 1, Example: round.id})
-		}
-		for _, name := range withAny(round.noise) {
-			fields[name] = fields[name].Add(control.FieldTally{Noise: 1})
-		}
-		for _, name := range round.added {
-			fields[name] = fields[name].Add(control.FieldTally{Added: true})
-		}
+		fields[name] = field
+	}
+	for _, name := range withAny(round.noise) {
+		fields[name] = fields[name].Add(control.FieldTally{Noise: 1})
+	}
+	for _, name := range round.added {
+		fields[name] = control.FieldTally{Added: true}
 	}
 	for _, name := range slices.Sorted(maps.Keys(fields)) {
 		field := fields[name]
-		field.Samples = min(field.Differed, 1)
 		// Names that have only been noise or added may come from the data, and must leave room for those that differ.
 		if _, known := tally.Fields[name]; known || field.Differed > 0 || name == control.AnyField || len(tally.Fields) < maxNames/2 {
 			update(&tally.Fields, name, func(sum *control.FieldTally) { *sum = sum.Add(field) })

@@ -17,9 +17,10 @@ import (
 )
 
 const (
-	// oldTimeout bounds a copy on the old version. The new one gets three times as long as the old took, and graceTime.
-	oldTimeout = 3 * time.Second
-	graceTime  = 2 * time.Second
+	// A request that took over longestRequest is not copied.
+	longestRequest = 3 * time.Second
+	// A copy may take twice as long as its request, or as the first copy, and graceTime.
+	graceTime = 2 * time.Second
 	// A copy is slow if it takes twice as long as the slower of the old ones, and slowMargin.
 	slowMargin = 5 * time.Millisecond
 )
@@ -34,7 +35,7 @@ const (
 	statusNoRoute    = "no route"
 )
 
-var tooLong = scratch.Cause(fmt.Sprintf("it takes over %v", oldTimeout))
+var tooLong = scratch.Cause(fmt.Sprintf("it takes over %v", longestRequest))
 
 // A Copier runs copies, as a gateway.Gateway does.
 type Copier interface {
@@ -72,18 +73,16 @@ type result struct {
 // Run runs a sample on three targets in turn, of which the second is the one in question. It leaves out the expected
 // fields. If a copy is stopped, it returns the cause instead.
 func Run(ctx context.Context, sample gateway.Sample, from *scratch.Snapshot, targets [3]Target, expected []string) (Round, scratch.Cause) {
+	if sample.Took > longestRequest {
+		return Round{}, tooLong
+	}
 	var results [3]result
 	for i, target := range targets {
-		timeout := oldTimeout
-		if i == 1 {
-			timeout = 3*results[0].took + graceTime
-		}
+		timeout := 2*max(sample.Took, results[0].took) + graceTime
 		var stopped scratch.Cause
 		switch results[i], stopped = target.run(ctx, sample, from, timeout); {
 		case stopped != "":
 			return Round{}, stopped
-		case i != 1 && results[i].took >= oldTimeout:
-			return Round{}, tooLong
 		case i != 1 && results[i].status == statusUnanswered, ctx.Err() != nil:
 			return Round{}, scratch.Fault
 		}
@@ -97,7 +96,7 @@ func Run(ctx context.Context, sample gateway.Sample, from *scratch.Snapshot, tar
 
 // Once runs a single copy, and returns why it was stopped, or "".
 func (t Target) Once(ctx context.Context, sample gateway.Sample, from *scratch.Snapshot) scratch.Cause {
-	_, stopped := t.run(ctx, sample, from, oldTimeout)
+	_, stopped := t.run(ctx, sample, from, 2*sample.Took+graceTime)
 	return stopped
 }
 

@@ -38,7 +38,7 @@ type MirrorTally struct {
 type RouteTally struct {
 	// Requests is how many requests its samples stand for.
 	Requests int `cbor:",omitempty"`
-	// Waiting counts the samples whose copies have not ended. Running counts those of them that have begun, and Repeating those that have shown a difference.
+	// Waiting counts the samples whose first round has not ended, and Running those of them that have begun. Repeating counts those in a later round.
 	Waiting, Running, Repeating int `cbor:",omitempty"`
 	// Compared counts those whose copies all ran to their end. Slow counts those of them on which the new version was always far slower.
 	Compared int `cbor:",omitempty"`
