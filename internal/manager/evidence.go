@@ -69,16 +69,20 @@ func observeFleet(nodes []fleet.Node, older control.Version, watched *control.Re
 		}
 	}
 	replicas := map[string]int{}
+	seen.Grown = map[control.Incarnation]int64{}
 	var before, now []notice.Notice
 	for _, n := range nodes {
 		m := judge.Machine{Name: n.Machine.Name, Up: n.Up, Suspected: suspected[n.Machine.Name]}
 		for _, p := range n.Find(older).Processes {
 			m.OlderExits, before = m.OlderExits+p.Exits, append(before, p.Notices...)
-			m.OlderGrown += p.Grown
+			seen.OlderGrown += p.Grown
 		}
 		for _, p := range n.Find(watched.Version).Processes {
 			m.Exits, m.Kills = m.Exits+p.Exits, m.Kills+p.Crashes-p.Exits-p.FailedStarts
-			m.OutsideKills, m.Grown = m.OutsideKills+p.OutsideKills, m.Grown+p.Grown
+			m.OutsideKills += p.OutsideKills
+			if p.Grown > 0 {
+				seen.Grown[p.Incarnation] = p.Grown
+			}
 			m.Problem, now = cmp.Or(p.Problem, m.Problem), append(now, p.Notices...)
 			for _, running := range p.Running {
 				if m.Up {

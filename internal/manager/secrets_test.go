@@ -43,7 +43,7 @@ func TestARollbackRestoresEveryTextButNoSecret(t *testing.T) {
 		c.equal(string(c.runs(3).Config), want)
 
 		_, err = c.Deploy(t.Context(), c.binary("b2"), apart(answers500), nil)
-		c.mentions(err, "version 5 runs the build of version 2")
+		c.mentions(err, "version 5 runs the build of version 2\nsettings: changes m.mode")
 		c.equal(string(c.runs(5).Config), want)
 		must(c.Rollback(t.Context(), admin.Deploy{To: 1}, nil))(t)
 		c.equal(string(c.runs(6).Config), want)

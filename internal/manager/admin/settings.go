@@ -101,7 +101,12 @@ func bracesBelow(inline [][]string, prefix ...string) map[string]bool {
 }
 
 // tables returns a file's values by module and setting.
-func tables(text []byte) (modules map[string]map[string]any) {
-	_ = toml.Unmarshal(textfile.Decode(text), &modules) // a program has accepted the file
+func tables(text []byte) map[string]map[string]any {
+	var file map[string]any
+	_ = toml.Unmarshal(textfile.Decode(text), &file) // a program has accepted the file
+	modules := map[string]map[string]any{}
+	for name, value := range file {
+		modules[name], _ = value.(map[string]any) // The line that sets secrets apart is no module's.
+	}
 	return modules
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"testing"
 
+	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager/judge"
 )
 
@@ -25,10 +26,10 @@ func onNoisyHosts(t *testing.T, arrange func(*world), ok check) (passed, all int
 func growing(older float64, kept func(at float64) float64) func(*world) {
 	return func(w *world) {
 		w.faults = append(w.faults, func(at float64, f *judge.Fleet) {
+			f.Grown, f.OlderGrown = map[control.Incarnation]int64{}, int64(older)<<20*int64(len(f.Machines))
 			for i := range f.Machines {
-				f.Machines[i].OlderGrown = int64(older) << 20
 				if mib := int64(kept(max(at-3, 0))) / 8 * 8; mib >= 32 {
-					f.Machines[i].Grown = mib << 20
+					f.Grown[control.Incarnation(i)] = mib << 20
 				}
 			}
 		})
@@ -75,6 +76,7 @@ func TestAtMostOneGoodBuildInAHundredIsRejected(t *testing.T) {
 		"a cache of Zipf keys":            missing(func(at float64) float64 { return math.Pow(1+at, -0.15) }),
 		"a cache's memory":                growing(500, func(at float64) float64 { return min(10*at, 500) }),
 		"a new cache's memory":            growing(0, func(at float64) float64 { return 30 * math.Pow(at, 0.7) }),
+		"memory that comes and goes":      growing(0, func(at float64) float64 { return 60 + 30*math.Sin(at) }),
 		"hosts half as fast from the cut": build(func(e *effect) { e.host, e.node = 2*e.host, 2*e.node }),
 		"a neighbour takes the cores": build(func(e *effect) {
 			e.host, e.queued, e.delay, e.saturated = 1.15*e.host, e.queued+0.003, e.delay+0.004, true

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/cluster/control"
 )
 
 const (
@@ -17,15 +18,23 @@ const (
 
 // growth follows the memory that the watched version's processes have kept since their modules opened.
 type growth struct {
-	// rises holds the bytes that they added in each slot. A process that is replaced takes none away.
+	// most holds the most that each has kept, and rises what was added to those in each slot. So memory that comes and goes
+	// counts once, and a process that is replaced takes none away.
+	most  map[control.Incarnation]int64
 	rises timeline[float64]
 	// older is the most that those of the version before have kept.
 	older int64
 }
 
-func (g *growth) note(now clock.Time, was, is Machine) {
-	if is.Grown > was.Grown {
-		*g.rises.at(slotOf(now)) += float64(is.Grown - was.Grown)
+func (g *growth) note(now clock.Time, grown map[control.Incarnation]int64) {
+	if g.most == nil {
+		g.most = map[control.Incarnation]int64{}
+	}
+	for process, bytes := range grown {
+		if bytes > g.most[process] {
+			*g.rises.at(slotOf(now)) += float64(bytes - g.most[process])
+			g.most[process] = bytes
+		}
 	}
 }
 

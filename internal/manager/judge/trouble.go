@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/cluster/control"
 )
 
 const (
@@ -26,6 +27,9 @@ const (
 type Fleet struct {
 	Machines []Machine
 	Tasks    []Task
+	// Grown holds the bytes that each process has kept since its modules opened, if they are many. OlderGrown is their sum for the version before.
+	Grown      map[control.Incarnation]int64
+	OlderGrown int64
 	// Outage says that the store is in trouble.
 	Outage bool
 	// Missing says that some module runs on no machine that is up.
@@ -44,8 +48,6 @@ type Machine struct {
 	OutsideKills int
 	// OlderExits is Exits for the version before.
 	OlderExits int
-	// Grown is the bytes that its processes have kept since their modules opened, and OlderGrown that of the version before.
-	Grown, OlderGrown int64
 	// Problem is the cause of the latest crash, if that is known.
 	Problem string
 }
@@ -84,7 +86,7 @@ func (t *troubles) observe(now clock.Time, fleet Fleet, serving bool) {
 	if first {
 		t.machines, t.tasks = map[string]Machine{}, map[string]task{}
 	}
-	older, olderGrown := 0, int64(0)
+	older := 0
 	for _, m := range fleet.Machines {
 		was, known := t.machines[m.Name]
 		if !known && !m.Up {
@@ -93,15 +95,15 @@ func (t *troubles) observe(now clock.Time, fleet Fleet, serving bool) {
 		// Crashes before the cut did not keep the version from being ready.
 		if known && serving {
 			t.crashes.note(now, was, m)
-			t.growth.note(now, was, m)
 		}
 		// A machine on which the version crashes falls silent for that reason.
 		if t.crashes.on[m.Name].exits == 0 && (m.Up && m.Suspected || !first && (m.Up != was.Up || m.Kills > was.Kills)) {
 			t.note(trouble{machine: m.Name, from: now, to: now})
 		}
-		t.machines[m.Name], older, olderGrown = m, older+m.OlderExits, olderGrown+m.OlderGrown
+		t.machines[m.Name], older = m, older+m.OlderExits
 	}
-	t.crashes.older, t.growth.older = max(t.crashes.older, older), max(t.growth.older, olderGrown)
+	t.crashes.older, t.growth.older = max(t.crashes.older, older), max(t.growth.older, fleet.OlderGrown)
+	t.growth.note(now, fleet.Grown)
 	t.noteTasks(now, fleet.Tasks)
 	// A module is missing through no fault of the version's only if its machines are down. If all
 	// seem so, it is the leader that is cut off.
