@@ -25,7 +25,7 @@ const stockTimeout, stockAttempts = time.Second, 3
 // A sender sends a workload's phases, with rate as load 1, and returns when every request has been recorded.
 type sender func(ctx context.Context, urls []string, w *workload.Workload, rate float64, id string, record func(*history.Request)) error
 
-var senders = map[string]sender{"impatient": stockSender(false), "retrying": stockSender(true), "trial": sendAsTrial}
+var senders = map[string]sender{"impatient": stockSender(false, nil), "retrying": stockSender(true, nil), "trial": sendAsTrial}
 
 func sendAsTrial(ctx context.Context, urls []string, w *workload.Workload, rate float64, id string, record func(*history.Request)) error {
 	client, err := load.NewClient(urls)
@@ -36,14 +36,19 @@ func sendAsTrial(ctx context.Context, urls []string, w *workload.Workload, rate 
 	return client.Send(ctx, w, load.Traffic{Rate: rate, Seed: 1, Run: id}, record)
 }
 
-func stockSender(retriesRefusals bool) sender {
+// stockSender sends as the given customer, or as none.
+func stockSender(retriesRefusals bool, customer func(key int64) string) sender {
 	return func(ctx context.Context, urls []string, w *workload.Workload, rate float64, id string, record func(*history.Request)) error {
 		c := newStockClient(urls, w)
 		defer c.close()
+		c.customer = customer
 		var wg sync.WaitGroup
 		var due, end time.Duration
 		for _, phase := range w.Traffic.Phases {
-			for end += workload.Seconds(phase.Seconds); due < end && ctx.Err() == nil; due += workload.Seconds(rand.ExpFloat64() / rate / phase.Load) {
+			if end += workload.Seconds(phase.Seconds); phase.Load == 0 {
+				due = end
+			}
+			for ; due < end && ctx.Err() == nil; due += workload.Seconds(rand.ExpFloat64() / rate / phase.Load) {
 				time.Sleep(due - time.Since(c.origin))
 				r := c.newRequest(id, due)
 				wg.Go(func() {
@@ -93,6 +98,8 @@ type stockClient struct {
 	origin   time.Time
 	sent     atomic.Int64
 	endDials func()
+	// customer, if set, names the sender of each request.
+	customer func(key int64) string
 }
 
 func newStockClient(urls []string, w *workload.Workload) *stockClient {
@@ -159,6 +166,9 @@ func (c *stockClient) exchange(ctx context.Context, r *history.Request, a *histo
 	if r.Route.Keyed {
 		request.Method = http.MethodPost
 		request.Header.Set("Idempotency-Key", r.ID)
+	}
+	if c.customer != nil {
+		request.Header.Set("Authorization", c.customer(r.Key))
 	}
 	response, err := c.Do(request)
 	if err != nil {

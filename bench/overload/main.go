@@ -21,9 +21,10 @@ import (
 
 const (
 	usualLoad                  = 0.7
-	before, triggered, after   = 3 * time.Second, 10 * time.Second, 10 * time.Second
 	leastGoodput, mostRecovery = 0.8, 3 * time.Second
 )
+
+var before, triggered, after = 3 * time.Second, 10 * time.Second, 10 * time.Second
 
 // thefts are the triggers that take CPU from the machines, at a load.
 var thefts = map[string]struct {
@@ -40,6 +41,7 @@ var (
 	steal    = flag.String("steal", "", "while this `file` exists, the machines lose their CPU for its first number of seconds in every second number")
 	refusals = flag.Float64("refusals", math.Inf(1), "how many refusals the machines' CPU could give in a second, if it did nothing else")
 	warmUp   = flag.Duration("warm-up", 25*time.Second, "how long the cluster is given to settle on a layout")
+	fixed    = flag.Float64("best", 0, "take this for the best `rate`, so that runs can be compared; by default it is measured")
 	verbose  = flag.Bool("v", false, "print each second")
 )
 
@@ -49,9 +51,14 @@ func main() {
 CLIENTS is impatient (net/http, which gives up after 1 s and then tries twice more), retrying (the same, and
 after a refusal's Retry-After too), or trial (the trial's own). TRIGGER is a multiple of the best rate, half (of the CPU),
 or stalls (of 60 ms, twice a second; the cluster can hold that, so nothing may be refused).
+A multiple may be followed by :ROUTE or :customer. All that is beyond the usual load is then a crowd on that route, or from one
+customer, and what is judged is the service that the other customers get on the critical routes.
 `)
 		flag.PrintDefaults()
 	}
+	flag.DurationVar(&before, "before", before, "how long the usual load is held before a trigger")
+	flag.DurationVar(&triggered, "for", triggered, "how long a trigger lasts")
+	flag.DurationVar(&after, "after", after, "how long the usual load is held after it")
 	flag.Parse()
 	debug.SetGCPercent(400) // the clients' own collections would count as latency
 	if err := run(context.Background()); err != nil {
@@ -66,7 +73,10 @@ func run(ctx context.Context) error {
 	}
 	urls := strings.Split(*gateways, ",")
 	closedRate(ctx, urls, w, 16, *warmUp)
-	best := closedRate(ctx, urls, w, 128, 6*time.Second)
+	best := *fixed
+	if best == 0 {
+		best = closedRate(ctx, urls, w, 128, 6*time.Second)
+	}
 	if best == 0 {
 		return errors.New("no request was answered")
 	}
@@ -86,7 +96,7 @@ func run(ctx context.Context) error {
 			r.printSeconds()
 		}
 		fmt.Printf("%-15s %v\n", name, r)
-		if r.goodput() < leastGoodput || r.recovery() > mostRecovery || r.unleased > 0 || r.refusedNeedlessly() {
+		if !r.meetsGoals() {
 			missed = append(missed, name)
 		}
 	}
@@ -99,6 +109,7 @@ func run(ctx context.Context) error {
 // runOne sends the three phases of one run. Id starts its requests' IDs.
 func runOne(ctx context.Context, urls []string, w workload.Workload, best float64, name, id string) (*result, error) {
 	clients, trigger, _ := strings.Cut(name, ":")
+	trigger, crowd, _ := strings.Cut(trigger, ":")
 	send, ok := senders[clients]
 	if !ok {
 		return nil, fmt.Errorf("there are no clients named %q", clients)
@@ -131,6 +142,9 @@ func runOne(ctx context.Context, urls []string, w workload.Workload, best float6
 		{Seconds: before.Seconds(), Load: usualLoad, Mix: mix},
 		{Seconds: triggered.Seconds(), Load: load, Mix: mix},
 		{Seconds: after.Seconds(), Load: usualLoad, Mix: mix},
+	}
+	if crowd != "" {
+		return r, sendWithCrowd(ctx, urls, w, clients, crowd, id, r)
 	}
 	return r, send(ctx, urls, &w, best, id, r.add)
 }
