@@ -55,6 +55,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | **The gateway** | |
 | [ledger](ledger.md) | Running an idempotency key once, in two writes |
 | [overlapped-claims](overlapped-claims.md) | Writing a key's claim and answer during the request's hops |
+| [admission](admission.md) | One rule for overload, with priorities and fair shares |
 | [overload-connections](overload-connections.md) | Stopping a storm of connections, and shedding at the proxy |
 | [overload-handshakes](overload-handshakes.md) | Where a storm's CPU goes, handshakes as its signal, and turns for TLS |
 | [overload-echoes](overload-echoes.md) | Why refusals return after a burst, and a cure that was not shown to be better |

@@ -59,9 +59,6 @@ func (g *Gateway) timeClosing() {
 func (g *Gateway) pin(ctx context.Context) (*version, clock.Time) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.paused {
-		g.hold(ctx, longestHold) // until obeyGate ends the pause
-	}
 	arrived := g.config.Now()
 	if g.isolated.Load() {
 		return nil, arrived

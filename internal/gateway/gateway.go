@@ -7,7 +7,6 @@
 //     cut passes (admission.go).
 //  3. It is matched to a route of that version (version.go). If its body must be whole and is still
 //     to come (spooling.go), or the route is overloaded (waiting.go), it is unpinned, waits, and goes back to step 2.
-//     If the machine is behind with its own packets, it is refused (handshakes.go, egress.go).
 //  4. Its key is claimed in the ledger (keyed.go), and it is relayed to a process (serve.go).
 //     The two mostly go side by side, and the process then waits for the claim (overlap.go).
 //  5. Its answer is stored, the lease is read again, and the client is told (reply.go).
@@ -20,7 +19,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"net"
 	"net/http"
 	"os"
 	"runtime"
@@ -59,9 +57,8 @@ type Config struct {
 	MaxRequests int
 	// Changed is called when Drained may have changed. It must not block.
 	Changed func()
-	// Throttle is told what share of new connections should be kept out. It returns how many
-	// have been since it was last called, and must not call the gateway.
-	Throttle func(share float64) (ignored int)
+	// Throttle is told what share of new connections should be kept out. It must not call the gateway.
+	Throttle func(share float64)
 	Logger   *slog.Logger
 	// Notices is the node's, or nil.
 	Notices *notices.Board
@@ -82,7 +79,6 @@ type Router interface {
 type Gateway struct {
 	config    Config
 	before    func(clock.Time) bool // is Now() < t, mostly without a system call
-	stateOf   func(*net.TCPConn) (_ socketState, open bool)
 	readCores func() cores.Ticks
 	ledger    *ledger.Ledger
 	spool     *spool.Spool
@@ -103,7 +99,6 @@ type Gateway struct {
 	lossKnown     atomic.Pointer[knownLoss] // nil unless a shard is known to lack writes
 	sampling      atomic.Pointer[sampling]  // nil unless a version is being tried on copies
 	lastLog       atomic.Int64
-	egress        egress
 	origins       originGrants
 	unrouted      [len(outcomeNames)]atomic.Uint64
 
@@ -125,9 +120,8 @@ type Gateway struct {
 	held       time.Duration
 	closing    *time.Timer // runs when the older version is closed for good
 	gate       overload.Gate
-	// reviewing says that reviewGate runs, and paused that it holds every new request.
-	reviewing, paused bool
-	unserved          *overload.Limiter // has the requests for which there is no version
+	ticking    bool              // tickGate runs
+	unserved   *overload.Limiter // has the requests for which there is no version
 }
 
 // New returns a gateway without versions.
@@ -139,14 +133,14 @@ func New(config Config) *Gateway {
 		config.Changed = func() {}
 	}
 	if config.Throttle == nil {
-		config.Throttle = func(float64) int { return 0 }
+		config.Throttle = func(float64) {}
 	}
 	before := func(t clock.Time) bool { return config.Now() < t }
 	if config.Now == nil {
 		config.Now, before = clock.Now, clock.Before
 	}
 	return &Gateway{
-		config: config, before: before, stateOf: stateOf, readCores: cores.Read, ledger: ledger.New(config.Store, config.Retention),
+		config: config, before: before, readCores: cores.Read, ledger: ledger.New(config.Store, config.Retention),
 		unserved: overload.Shut(), routeConns: routeConns,
 		// The files are fewer than what one route's connections leave of the descriptors.
 		spool:    &spool.Spool{Dir: cmp.Or(config.SpoolDir, os.TempDir()), MaxFiles: express.MaxConns() / 6, Measure: spool.Measure},

@@ -161,7 +161,6 @@ func (q *request) end() {
 	}
 	drained := q.version != nil && g.unpin(q.version, now)
 	g.mu.Unlock()
-	g.sampleEgress(now, q)
 	if drained {
 		g.config.Changed()
 	}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/netip"
 
+	"github.com/placewell/placewell/internal/gateway/express"
 	"github.com/placewell/placewell/internal/gateway/spool"
 )
 
@@ -132,3 +133,6 @@ func (q *request) clientAddress() string {
 	}
 	return address
 }
+
+// WatchConnections implements express.Watcher.
+func (g *Gateway) WatchConnections(c express.Connections) { g.connections = c }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"hash/maphash"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
@@ -27,60 +28,88 @@ func (q *request) route() bool {
 // to wait. A waiting request must not delay a drain, nor start on a version that
 // closed meanwhile, so it gives up its pin and must then be routed again.
 func (q *request) takeTurn() (waited bool) {
-	g := q.gateway
-	q.limiter = q.match.entry.limiter
-	began := q.pinned
-	g.watchEgress(began)
+	g, e, t, began := q.gateway, q.match.entry, &q.ticket, q.pinned
+	q.limiter = e.limiter
+	t.URL, t.Priority = overload.URL{Path: q.r.URL.Path, Query: q.r.URL.RawQuery}, overload.Priority(e.Priority)
 	g.mu.Lock()
-	q.cohort = q.match.entry.account.arrive(began)
-	url := overload.URL{Path: q.r.URL.Path, Query: q.r.URL.RawQuery}
-	if q.limiter.WantsDetails(began) {
+	q.cohort = e.account.arrive(began)
+	if q.limiter.WantsCaller(began) {
+		detailed := q.limiter.WantsDetails(began)
 		g.mu.Unlock()
-		url.Details = q.details()
+		if t.Caller, t.Retry = q.callerHash(), retriesOf(q.header) > 0; detailed {
+			t.URL.Details = q.details()
+		}
 		g.mu.Lock()
 	}
-	if q.limiter.Enter(began, &q.ticket, url, &g.gate) {
+	if q.limiter.Enter(began, t, &g.gate) {
 		g.mu.Unlock()
 		return false
 	}
-	return q.awaitTurn(q.match.entry.Timeout)
+	return q.awaitTurn(e.Timeout)
+}
+
+// callerSeed keeps a caller from choosing a name that is counted with another's.
+var callerSeed = maphash.MakeSeed()
+
+// callerHash tells callers apart as their idempotency keys do: by the CallerHeader, or else by their credentials, or else by their address.
+func (q *request) callerHash() (sum uint64) {
+	roles := &q.version.headers
+	if caller := q.header.Joined(roles.caller); caller != "" {
+		return maphash.String(callerSeed, caller)
+	}
+	for _, f := range q.header {
+		if roles.isCredential(f.Name) && len(f.Values) > 0 {
+			sum += maphash.String(callerSeed, f.Values[0])
+		}
+	}
+	if sum != 0 {
+		return sum
+	}
+	for _, address := range (&identity{request: q}).appendAddresses(nil) {
+		sum += maphash.String(callerSeed, address)
+	}
+	return sum
 }
 
 // awaitRefusal returns when a request for which there is no version should be refused.
 func (q *request) awaitRefusal() {
 	g := q.gateway
 	q.limiter = g.unserved
-	g.watchEgress(q.pinned)
 	g.mu.Lock()
-	q.limiter.Enter(q.pinned, &q.ticket, overload.URL{}, &g.gate)
-	q.awaitTurn(longestHold)
+	q.limiter.Enter(q.pinned, &q.ticket, &g.gate)
+	q.awaitTurn(overload.LongestWait)
 }
 
 // awaitTurn is for a request that could not enter. It releases Gateway.mu, which the caller holds.
-func (q *request) awaitTurn(timeout time.Duration) (waited bool) {
+func (q *request) awaitTurn(patience time.Duration) (waited bool) {
 	g, began := q.gateway, q.pinned
-	patience := overload.QueueTimeout(timeout, time.Now())
 	defer q.countWaiting(-1)
 	if !q.countWaiting(1) {
 		patience = 0
 	}
 	turn := make(chan struct{})
-	pause := q.limiter.Wait(began, &q.ticket, patience, retriesOf(q.header), func() { close(turn) })
-	if pause == 0 {
-		saturated := g.gate.Tight()
-		g.mu.Unlock()
-		q.turnedAway = true
-		if saturated {
-			q.w.Header().Set(SaturatedHeader, "true")
+	waited = q.limiter.Wait(began, &q.ticket, patience, func() { close(turn) })
+	if g.startTicks(began); waited {
+		q.unpinAndUnlock(began)
+		// Watching the client costs more than most waits.
+		sleep.AtMost(q.r.Context(), disconnectGrace/2, turn)
+		select {
+		case <-turn:
+		default:
+			sleep.AtMost(q.contextFor(overload.LongestWait), 2*overload.LongestWait, turn)
 		}
-		return false
+		g.mu.Lock()
+		now := g.config.Now()
+		if q.waited = now.Sub(began); q.r.Context().Err() != nil || !q.ticket.InFlight() {
+			q.limiter.Leave(now, &q.ticket)
+		}
 	}
-	q.unpinAndUnlock(began)
-	for pause > 0 {
-		sleep.AtMost(q.contextFor(pause), pause, turn)
-		pause = q.review(began)
+	q.turnedAway = !q.ticket.InFlight()
+	g.mu.Unlock()
+	if q.turnedAway && q.limiter != g.unserved {
+		q.w.Header().Set(SaturatedHeader, "true")
 	}
-	return true
+	return waited
 }
 
 // unpinAndUnlock gives up the request's version, if it has one, before a wait. It releases Gateway.mu, which the caller holds.
@@ -92,21 +121,6 @@ func (q *request) unpinAndUnlock(now clock.Time) {
 	if drained {
 		g.config.Changed()
 	}
-}
-
-// review returns how much longer to wait before the next, or 0 if the wait is over.
-func (q *request) review(began clock.Time) (pause time.Duration) {
-	g := q.gateway
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	now := g.config.Now()
-	if q.r.Context().Err() != nil {
-		q.limiter.Leave(now, &q.ticket)
-	} else {
-		pause = q.limiter.Review(now, &q.ticket)
-	}
-	q.waited, q.turnedAway = now.Sub(began), !q.ticket.InFlight()
-	return pause
 }
 
 // leaveLimiter tells the limiter how the request went. The caller holds Gateway.mu.
@@ -135,20 +149,4 @@ func (q *request) endTurn() {
 		}
 		q.limiter.Leave(now, &q.ticket)
 	}
-}
-
-// TakeQueueing returns the queueing that the gateway's requests have shown since the last call.
-func (g *Gateway) TakeQueueing() overload.Reading {
-	reading := overload.Reading{Waiting: int(g.waiting.Load())}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.gate.Hurried(g.config.Now()) {
-		reading.Waiting++
-	}
-	for _, v := range g.versions {
-		for _, e := range v.entries {
-			e.limiter.AddReading(&reading)
-		}
-	}
-	return reading
 }

@@ -13,8 +13,12 @@ import (
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/lease"
+	"github.com/placewell/placewell/internal/gateway/overload"
 	"github.com/placewell/placewell/internal/store/kv"
 )
+
+// slowRequests are enough to show a queue, which one is not.
+const slowRequests = 8
 
 // crowd shows the gateway a slow store, and then fills the route's limit with
 // requests that take d. It returns once one more has had to wait.
@@ -24,7 +28,9 @@ func (r *rig) crowd(d time.Duration) (waiter <-chan *httptest.ResponseRecorder) 
 		time.Sleep(time.Second)
 		return r.store.Store.Swap(ctx, w)
 	}
-	r.post("/app/0s/", "", "Idempotency-Key", "slow")
+	for i := range slowRequests {
+		r.post("/app/0s/", "", "Idempotency-Key", "slow"+strconv.Itoa(i))
+	}
 	r.store.swap = nil
 	for i := range 100 {
 		before := r.runs.Load()
@@ -64,7 +70,7 @@ func TestAWaiterIsRefusedLateAndClaimsNoKey(t *testing.T) {
 		r.expect(<-r.start("/only"), http.StatusOK, "done") // other routes go on
 		r.expect(<-plain, http.StatusServiceUnavailable, "refused")
 		r.expect(<-keyed, http.StatusServiceUnavailable, "refused")
-		if waited := time.Since(began); waited != 3400*time.Millisecond { // on the next half second
+		if waited := time.Since(began); waited < overload.LongestWait || waited > overload.LongestWait+tickEvery {
 			t.Errorf("refused after %v", waited)
 		}
 		time.Sleep(20 * time.Second)
@@ -205,8 +211,8 @@ func TestQueueingIsReadOnce(t *testing.T) {
 		r := newRigWithCallers(t, napping, "") // so that a key takes two writes
 		r.add(2, napping)
 		r.crowd(time.Second)
-		if got := r.TakeQueueing(); got.Requests != 2 || got.Queued.Round(time.Second) != 2*time.Second || got.Waiting != 1 {
-			t.Errorf("after a quick request and one that waited twice for the store, it is %+v", got)
+		if got := r.TakeQueueing(); got.Requests != 1+slowRequests || got.Queued.Round(time.Second) != 2*slowRequests*time.Second || got.Waiting != 1 {
+			t.Errorf("after a quick request and some that waited twice for the store, it is %+v", got)
 		}
 		if got := r.TakeQueueing(); got.Requests != 0 || got.Queued != 0 {
 			t.Errorf("read again, it is %+v", got)

@@ -32,13 +32,6 @@ func answerHandshakes(listener net.Listener, share float64) error {
 	})
 }
 
-// droppedHandshakes returns the kernel's count of the packets that a listener has ignored. It wraps around.
-func droppedHandshakes(listener net.Listener) uint32 {
-	var info [unix.SK_MEMINFO_VARS]uint32
-	readOption(listener.(syscall.Conn), unix.SOL_SOCKET, unix.SO_MEMINFO, &info)
-	return info[unix.SK_MEMINFO_DROPS]
-}
-
 // delayAcknowledgements has a listener's connections acknowledge their first request with its response, as they do later ones.
 func delayAcknowledgements(listener net.Listener) {
 	_ = withDescriptor(listener.(syscall.Conn), func(fd int) error { // a failure only costs each connection a packet

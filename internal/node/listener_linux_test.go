@@ -70,22 +70,6 @@ func TestABusyPortIgnoresMostNewConnectionsUntilItCatchesUp(t *testing.T) {
 	}
 }
 
-func TestAPortCountsTheHandshakesThatItIgnores(t *testing.T) {
-	port := must.Have(ListenForClients(t.Context(), "127.0.0.1:0"))(t)
-	defer port.Close()
-	port.throttle(1)
-	const clients = 20
-	for range clients {
-		go func() { _, _ = new(net.Dialer).DialContext(t.Context(), "tcp", port.Addr().String()) }()
-	}
-	ignored := 0
-	must.Eventually(t, "each client is counted", func() bool {
-		ignored += port.throttle(1)
-		return ignored >= clients
-	})
-	must.Eventually(t, "none is counted until it dials again", func() bool { return port.throttle(1) == 0 })
-}
-
 func TestAPortTimesEachHandshake(t *testing.T) {
 	port := must.Have(ListenForClients(t.Context(), "127.0.0.1:0"))(t)
 	defer port.Close()

@@ -9,8 +9,6 @@ import (
 
 func answerHandshakes(net.Listener, float64) error { return nil }
 
-func droppedHandshakes(net.Listener) uint32 { return 0 }
-
 func handshakeTime(net.Conn) (_ time.Duration, known bool) { return 0, false }
 
 func hungUp(net.Conn) bool { return false }

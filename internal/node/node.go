@@ -32,7 +32,6 @@ import (
 	"github.com/placewell/placewell/internal/gateway"
 	"github.com/placewell/placewell/internal/gateway/express"
 	"github.com/placewell/placewell/internal/gateway/ledger"
-	"github.com/placewell/placewell/internal/gateway/overload"
 	"github.com/placewell/placewell/internal/manager/auditlog"
 	"github.com/placewell/placewell/internal/manager/finder"
 	"github.com/placewell/placewell/internal/node/copier"
@@ -219,7 +218,7 @@ func (n *node) clientListener() net.Listener {
 	turns := newTLSTurns(max(int(n.config.Machine.Cores), 1), n.gateway.Tight)
 	n.config.Clients.noteHandshake = func(late time.Duration) {
 		if turns.crowded() {
-			late = overload.Hopeless
+			late = max(late, tightWait)
 		}
 		n.gateway.NoteHandshake(late)
 	}

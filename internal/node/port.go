@@ -23,7 +23,6 @@ type Port struct {
 
 	mu      sync.Mutex
 	ignored float64
-	dropped uint32
 	leaving bool
 	// quickest holds recent clients by the hash of their address. One that loses its place starts afresh, and so is not late.
 	quickest [256]roundTrip
@@ -75,19 +74,14 @@ func (p *Port) lateness(handshake roundTrip) time.Duration {
 	return handshake.took - quickest.took
 }
 
-// throttle sets the share of new connections that are ignored, and returns how many have been since it was last called.
-func (p *Port) throttle(ignored float64) (count int) {
+// throttle sets the share of new connections that are ignored.
+func (p *Port) throttle(ignored float64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	before := p.dropped
-	if p.dropped = droppedHandshakes(p.Listener); p.ignored > 0 {
-		count = max(int(int32(p.dropped-before)), 0)
-	}
 	if ignored != p.ignored && !p.leaving {
 		p.ignored = ignored
 		p.answer(1 - ignored)
 	}
-	return count
 }
 
 // leave ignores new connections for good. Closing the listener would reset the handshakes that are under way.

@@ -122,8 +122,6 @@ func (s *Server) idlers(since time.Duration) (idlers []idler) {
 
 // Connections is what a Server knows of its clients' connections.
 type Connections interface {
-	// Idle counts those that have had no request for half a second.
-	Idle() int
 	// CountDescriptors adds to the descriptors that requests hold beside their connections, which
 	// count against the same limit. It reports whether that limit is exceeded.
 	CountDescriptors(delta int) (exceeded bool)
@@ -135,11 +133,4 @@ type Watcher interface{ WatchConnections(Connections) }
 // CountDescriptors implements Connections.
 func (s *Server) CountDescriptors(delta int) (exceeded bool) {
 	return int(s.open.Add(int64(delta))) > s.mostConns
-}
-
-// Idle implements Connections.
-func (s *Server) Idle() int {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return len(s.idlers(time.Since(s.epoch) - leastIdle/2))
 }

@@ -1,6 +1,7 @@
 package overload
 
 import (
+	"math"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
@@ -9,31 +10,41 @@ import (
 const (
 	// A rate is the mean over about rateSpan.
 	rateSpan = 2 * time.Second
-	// A request counts as in flight for between one and two times placeTime beyond its route's usual work.
-	placeTime = longQueue
+	// A spell outlasts a refusal by at most spellTime, and goes on only while one request in spellShare is refused.
+	spellTime, spellShare = time.Second, 20
 )
 
-// meter measures events a second.
+// meter counts recent events.
 type meter struct {
-	rate  float64
-	count int // since it was set
+	count float64
 	at    clock.Time
 }
 
-func (m *meter) add(now clock.Time) {
-	m.count++
-	if now.Sub(m.at) >= adjustInterval {
-		m.rate, m.count, m.at = m.rateAt(now), 0, now
-	}
-}
-
-// rateAt is the rate, brought up to date.
-func (m *meter) rateAt(now clock.Time) float64 {
-	return m.recent() / (rateSpan + now.Sub(m.at)).Seconds()
-}
+func (m *meter) add(now clock.Time) { m.count, m.at = m.recent(now)+1, now }
 
 // recent is about how many there have been in the last rateSpan.
-func (m *meter) recent() float64 { return m.rate*rateSpan.Seconds() + float64(m.count) }
+func (m *meter) recent(now clock.Time) float64 {
+	return m.count * math.Exp(-float64(now.Sub(m.at))/float64(rateSpan))
+}
+
+// spell is a time of refusals. A tight limit refuses a few requests by chance at any load, and those must not keep it going.
+type spell struct {
+	until, lastArrival clock.Time
+	gap                time.Duration // between the last two arrivals
+}
+
+func (s *spell) lasts(now clock.Time) bool { return now < s.until }
+
+func (s *spell) begin(now clock.Time) { s.until = now.Add(spellTime) }
+
+func (s *spell) arrive(now clock.Time) {
+	s.gap, s.lastArrival = min(now.Sub(s.lastArrival), spellTime), now
+}
+
+// prolong is told of a refusal.
+func (s *spell) prolong(now clock.Time) {
+	s.until = min(max(s.until, now).Add(spellShare*s.gap), now.Add(spellTime))
+}
 
 // flight counts the requests that a line has admitted, in two generations.
 //
@@ -44,8 +55,9 @@ type flight struct {
 	recentFrom, olderFrom clock.Time
 }
 
-func (f *flight) count(now clock.Time, work time.Duration) int {
-	if now.Sub(f.recentFrom) > work+placeTime {
+// count is told how long requests have lately taken. A generation lasts for that and a longQueue.
+func (f *flight) count(now clock.Time, latency time.Duration) int {
+	if now.Sub(f.recentFrom) > latency+longQueue {
 		f.older, f.olderFrom = f.recent, f.recentFrom
 		f.recent, f.recentFrom = 0, now
 	}

@@ -61,16 +61,3 @@ func TestSheddingEndsWithAnOutageThatMetASlowRoutesFirstRequests(t *testing.T) {
 		}
 	}
 }
-
-func TestAGuessEndsBeforeAShortPatience(t *testing.T) {
-	var l Limiter
-	var gate Gate
-	ticket := new(Ticket)
-	for l.Enter(origin, ticket, URL{}, &gate) {
-		ticket = new(Ticket)
-	}
-	pause := l.Wait(origin, ticket, 300*time.Millisecond, 0, func() {})
-	if l.Review(origin.Add(pause), ticket); pause > 300*time.Millisecond || !ticket.InFlight() {
-		t.Errorf("after %v, in flight is %t", pause, ticket.InFlight())
-	}
-}

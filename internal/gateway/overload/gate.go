@@ -1,297 +1,188 @@
 package overload
 
 import (
+	"slices"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
 )
 
-// Hopeless is the lateness of a handshake that is known to have joined a standing queue, which no stall explains.
-const Hopeless = time.Hour
-
 const (
-	// A gateway may have firstFlight requests in flight, and rampGain more for each that has ended.
-	firstFlight, rampGain = 128, 3
+	// A machine is behind while at least lateRun handshakes in a row have been over lateHandshake late.
+	lateHandshake, lateRun = 20 * time.Millisecond, 4
+	// It is no burst or stall once they have all been over stormHandshake late for stormTime.
+	stormHandshake, stormTime = 40 * time.Millisecond, 50 * time.Millisecond
+	// Beyond floodHandshake, TCP repeats its packets, and refusing no longer lets the machine catch up.
+	floodHandshake = 200 * time.Millisecond
 
-	// A machine is behind once lateRun handshakes in a row have each been late by over lateHandshake, with little time between them.
-	lateRun, lateHandshake = 4, 5 * time.Millisecond
-	// Each second of late handshakes outside an overload adds jitterRise to the jitter, and each second takes jitterFall back.
-	// So it settles where one handshake in four exceeds it. Twice that is allowed them. A storm's lateness grows far faster.
-	jitterRise, jitterFall = 40 * time.Millisecond, 10 * time.Millisecond
-	// One that was overtaken adds up to jitterStep, so that a single stray packet hides no storm.
-	jitterStep = 15 * time.Millisecond
-	// Connections that are accepted within acceptedApart may have waited for that, so their order in time is not known.
-	acceptedApart = 500 * time.Microsecond
-	// It has caught up at the first prompt one, or when none has come for leastQuiet. That grows to mostQuiet in an overload, or after a longRun.
-	leastQuiet, mostQuiet, longRun = 20 * time.Millisecond, 500 * time.Millisecond, 24
-	// A backlog that has lasted standingBacklog, though no request was started, is not the wake of a burst or a stall.
-	standingBacklog = 40 * time.Millisecond
-	// After a time without requests, a machine has twice as long to catch up, up to longestWake. It or its clients may have stalled.
-	longestWake = 300 * time.Millisecond
-	// An ignored handshake comes again after a second, so connections are throttled for echoTime after a backlog.
-	echoTime = 1500 * time.Millisecond
-	// A tight gateway aims for tightQueue, and gives out tightShareTime by demand. That keeps each
-	// packet's wait below 40 ms, beyond which every exchange costs an acknowledgement more.
-	tightQueue, tightShareTime = 20 * time.Millisecond, 3 * time.Millisecond
-
-	// A gateway stays in a hurry for at most hurryTime after a refusal, and only while it refuses one request in hurryShare.
-	hurryTime, hurryShare = time.Second, 20
-
-	// A test of patience lasts leastTest, which is more than the commonest short timeout. One begins in each testEvery.
-	leastTest, testEvery = 1500 * time.Millisecond, 50 * time.Millisecond
+	// A gateway that has just started may have firstFlight in flight.
+	firstFlight = 128
+	// A probe lasts longer than the commonest short timeout. One begins in each probeEvery.
+	probeTime, probeEvery = 1500 * time.Millisecond, 100 * time.Millisecond
 	// Refusing at once is futile if it takes futileRefusals for each request that is served.
 	futileRefusals = 7
-	// Clients count as impatient for impatienceLasts after one has left. They count as patient
-	// only until the overload has been over for hurryTime, since the next may have other clients.
-	impatienceLasts = 15 * time.Second
+	// What has been learned of the clients' patience lasts for patienceLasts.
+	patienceLasts = 5 * time.Second
 )
 
-// Gate is what the limiters of one gateway share. It decides whether a request that cannot start may wait. The zero value is ready.
+// Gate is what the lines of one gateway share. The zero value is ready.
 //
-// An HTTP/1 client opens a connection for each request that is held, and another each time that it gives up. That costs several
-// times as many packets as a refusal, and those packets delay every other request, so an overload can feed itself within a few
-// hundred milliseconds. The invariant is therefore that a gateway which cannot afford connections gives its clients no reason to
-// open any. It is then in a hurry: it keeps its queues short, and refuses at once what cannot start.
-//
-// The sign is that handshakes come late. A client's kernel answers one at once, so its time is that of the machine's queue of packets,
-// and there are handshakes to time exactly when clients are opening connections. A Backlog is the sign for clients that need not dial.
-//
-// A refusal pays only if its client then stays away, and only a wait slows one that comes straight back. So a gateway in a hurry
-// holds a few of the requests that it refuses. If their clients stay, and refusals have crowded out the work, it makes requests wait again.
+// It knows which priorities are being shed, and whether waiting does more harm than refusing. A wait is the default: it refuses no burst,
+// moves no client to another gateway, and is all that slows a client which retries at once. But an HTTP/1 client opens a connection for each
+// request that is held, which costs several times as many packets as a refusal. So the gate is in a hurry, in which lines that shed are kept short,
+// if clients give up before their turn, or if the machine cannot keep up with their handshakes although it starts no work.
 type Gate struct {
-	inFlight, waiting, ended int
-	served, refused          meter
+	lines     []*line // those that may have waiters
+	shedUntil [len(classes)]clock.Time
 
-	responses responses
-	flood     flood
-	port      port
+	inFlight, ended int
 
-	// jitter is the lateness that the clients' own networks explain, as of handshakeAt.
-	jitter      time.Duration
-	handshakeAt clock.Time
-	// lastLate is how late that handshake was, and lastFall how much less than the one before.
-	lastLate, lastFall time.Duration
+	// These are as of the last Tick. Saturated says that the cores have no time to spare, so that
+	// all lines share one bottleneck, and beat is as in window.excuse.
+	saturated bool
+	beat      time.Duration
+	worst     *line // has the longest queue
 
-	lateInARow               int
-	behindUntil, echoesUntil clock.Time
-	heardAt, wakeUntil       clock.Time
-	excused                  time.Duration // the lateness that the last silence explains, until wakeUntil
-	// standing is how much longer the machine has lately been behind than not, as of reviewedAt.
-	standing   time.Duration
-	reviewedAt clock.Time
-	// tight says that the machine has been behind in this overload, and that its cores have been saturated since.
-	// A limit that is too low leaves them idle, and so ends itself.
-	tight bool
+	// These are of the current run of late handshakes, and of its stormy end.
+	late, stormy         int
+	lastLate             time.Duration
+	stormFrom, lateUntil clock.Time
+	port                 port
 
-	hurriedUntil, lastArrival clock.Time
+	hurry           spell
+	served, refused meter
+	stayed          int // probes in a row whose clients did
 
-	patientUntil, impatientUntil, nextTest clock.Time
-	leftAfter                              time.Duration // how long the last impatient client stayed
-	stayed                                 int           // tested clients, in this hurry
+	nextProbe, patientUntil, impatientUntil clock.Time
 }
 
-// NoteHandshake is told how much longer than usual a new connection took to open.
+// NoteHandshake is told how much longer than usual a new connection took to open. A client's kernel answers a handshake
+// at once, so that is the machine's queue of packets. Every handshake meets that queue, so one that is prompt shows that there
+// is none. Nor does a queue jump in length from one to the next, as the delay of a poor network does.
 func (g *Gate) NoteHandshake(now clock.Time, late time.Duration) {
-	g.hear(now)
-	g.port.finished(now, late-2*g.jitter)
-	if late == Hopeless {
-		g.lateInARow, g.behindUntil = lateRun, now.Add(2*standingBacklog)
-		g.flood.stormUntil = now.Add(stormLate)
+	jumps := (late - g.lastLate).Abs() > max(lateHandshake, late/3, g.lastLate/3)
+	g.port.dials++
+	if g.lastLate = late; late <= lateHandshake || jumps || now >= g.lateUntil {
+		g.late, g.stormy = 0, 0
+	}
+	if late <= lateHandshake {
 		return
 	}
-	if now < g.wakeUntil && late < g.excused {
-		late = 0
+	g.late++
+	g.lateUntil = now.Add(min(max(late/2, lateHandshake), shortQueue))
+	if late <= stormHandshake || g.stormy == 0 {
+		g.stormy, g.stormFrom = 0, now
 	}
-	g.learnJitter(now, late)
-	if late <= lateHandshake+2*g.jitter {
-		g.lateInARow = 0
+	if g.stormy++; !g.behind(now) || now.Sub(g.stormFrom) < stormTime {
 		return
 	}
-	g.noteLateness(now, late-2*g.jitter)
-	if now >= g.behindUntil {
-		g.lateInARow = 0
+	if late > floodHandshake {
+		g.port.flood(now)
 	}
-	quiet := leastQuiet
-	switch {
-	case g.tight: // Few are let in.
-		quiet = 2 * late
-	case g.lateInARow >= longRun: // A long queue delivers them in batches.
-		quiet = late / 2
-	}
-	g.lateInARow++
-	g.behindUntil = now.Add(min(max(quiet, leastQuiet), mostQuiet))
-}
-
-// learnJitter has two sources. The slow one is how late handshakes usually are. The quick one is a handshake
-// that the one before it has overtaken, which cannot happen in the machine's own queue.
-func (g *Gate) learnJitter(now clock.Time, late time.Duration) {
-	gap := now.Sub(g.handshakeAt)
-	// A queue that grows suddenly can look the same, so the lateness must have fallen just before.
-	overtaken, fell := late-g.lastLate-gap, g.lastFall > lateHandshake
-	g.handshakeAt, g.lastLate, g.lastFall = now, late, g.lastLate-late
-	if gap < acceptedApart {
-		fell, g.lastFall = false, 0
-	}
-	if g.tight {
-		return
-	}
-	g.jitter = max(g.jitter-gap/(time.Second/jitterFall), 0)
-	if late > lateHandshake+g.jitter {
-		g.jitter += min(gap, leastQuiet) / (time.Second / jitterRise)
-	}
-	if fell && overtaken > lateHandshake+g.jitter {
-		g.jitter, g.lateInARow = min(overtaken, g.jitter+jitterStep), 0
+	if now >= g.patientUntil {
+		g.hurry.begin(now)
+		g.shedUntil[Normal+1] = max(g.shedUntil[Normal+1], g.hurry.until)
 	}
 }
 
-// hear is told of every request and handshake.
-func (g *Gate) hear(now clock.Time) {
-	if gap := now.Sub(g.heardAt); gap > leastQuiet && g.standing == 0 && !g.Hurried(now) {
-		if until := now.Add(min(2*gap, longestWake)); until > g.wakeUntil {
-			g.wakeUntil, g.excused = until, 2*gap
-		}
-	}
-	g.heardAt = now
-}
+func (g *Gate) handshakesLate(now clock.Time) bool { return g.late >= lateRun && now < g.lateUntil }
 
-func (g *Gate) handshakesLate(now clock.Time) bool {
-	return g.lateInARow >= lateRun && now < g.behindUntil
-}
+// behind reports whether the machine needs its CPU for packets. With idle cores, late handshakes are the network's doing.
+func (g *Gate) behind(now clock.Time) bool { return g.saturated && g.handshakesLate(now) }
 
-func (g *Gate) behind(now clock.Time) bool {
-	return (g.handshakesLate(now) || g.responses.late(now)) && !g.onlyEchoes(now)
-}
+// Shedding reports whether requests are being refused.
+func (g *Gate) Shedding(now clock.Time) bool { return now < slices.Max(g.shedUntil[:]) }
 
-// Watchful reports whether the gate needs a Review every few milliseconds.
+// Tight reports whether the gateway is refusing requests while its own machine is short of CPU.
+func (g *Gate) Tight(now clock.Time) bool { return g.saturated && g.Shedding(now) }
+
+func (g *Gate) troubled(now clock.Time) bool { return g.handshakesLate(now) || g.Shedding(now) }
+
+// Watchful reports whether the gate needs a Tick every few milliseconds.
 func (g *Gate) Watchful(now clock.Time) bool {
-	return g.handshakesLate(now) || g.responses.late(now) || g.standing > 0 || g.tight || now < g.patientUntil ||
-		g.Flooded(now) && g.port.answers() < 1
+	return len(g.lines) > 0 || g.port.watchful(now) || g.troubled(now)
 }
 
-// Verdict is what a gateway should do until the next Review.
-type Verdict struct {
-	// Pause says to hold new requests, so that the CPU goes to the packets.
-	Pause bool
-	// Throttle says to ignore some new connections, and Ignored is their share. Their clients then use those that they have.
-	Throttle bool
-	Ignored  float64
+// Tick ends the waits that are over. Saturated says whether the machine's cores are busy.
+func (g *Gate) Tick(now clock.Time, wall time.Time, saturated bool) {
+	g.saturated, g.beat = saturated, wall.Sub(wall.Truncate(beatEvery))
+	g.port.tick(now, saturated)
+	for _, l := range g.lines {
+		l.advance(now)
+	}
+	g.lines = slices.DeleteFunc(g.lines, func(l *line) bool { return l.waiters == 0 })
+	g.saturated = saturated && g.Watchful(now) // No later reading will come.
 }
 
-// Review is told whether the machine's cores are busy enough to be the cause of late handshakes.
-func (g *Gate) Review(now clock.Time, saturated bool) Verdict {
-	behind, patient := g.behind(now), now < g.patientUntil
-	dialling := behind && g.handshakesLate(now)
-	stands := g.stands(now, dialling)
-	saturated = saturated || g.responses.late(now) // A Backlog has its own reading of the cores.
-	switch {
-	case patient && (behind || g.waiting > 0):
-		g.patientUntil = now.Add(hurryTime)
-	case !patient && stands && saturated:
-		g.hurry(now)
+func (g *Gate) addLine(l *line) {
+	if !slices.Contains(g.lines, l) {
+		g.lines = append(g.lines, l)
 	}
-	overloaded := g.Hurried(now) || patient
-	g.tight = overloaded && saturated && (behind || g.tight)
-	if behind {
-		g.echoesUntil = now.Add(echoTime)
-	}
-	// Each waiter costs packets, so there is no use in connections for more than can soon be served.
-	crowded := patient && float64(g.waiting) > firstFlight+g.served.recent()
-	answers := 1.0
-	switch {
-	case g.Flooded(now) && !crowded && g.port.inWave(now, g.flood.spare):
-	case g.tight && now < g.echoesUntil || crowded:
-		g.port.earned = 0
-		answers = min(g.port.answers(), tightAnswers)
-	case g.Flooded(now): // A little idle time does not show that the dials have ended, since ignoring one costs little.
-		if answers = g.port.answers(); answers < 1 {
-			g.flood.echoesUntil = max(g.flood.echoesUntil, now.Add(echoTime))
-		}
-	}
-	return Verdict{Pause: dialling && !stands && !overloaded, Throttle: answers < 1, Ignored: 1 - answers}
 }
 
-// stands brings standing up to date, and reports whether the machine's backlog is more than a passing one.
-func (g *Gate) stands(now clock.Time, behind bool) bool {
-	elapsed := min(now.Sub(g.reviewedAt), leastQuiet) // A longer gap is a stall.
-	g.reviewedAt = now
-	switch {
-	case !behind:
-		g.standing = max(g.standing-elapsed, 0)
-	case g.standing == 0:
-		g.standing = time.Nanosecond
-	default:
-		g.standing = min(g.standing+elapsed, standingBacklog)
-	}
-	return behind && g.standing == standingBacklog
+// yields reports whether a higher priority than p is being shed.
+func (g *Gate) yields(now clock.Time, p Priority) bool {
+	return p < Critical && now < g.shedUntil[Critical+1] || p < Normal && now < g.shedUntil[Normal+1]
 }
 
-// Hurried reports whether the gateway makes no request wait.
-func (g *Gate) Hurried(now clock.Time) bool { return now < g.hurriedUntil }
-
-// Tight reports whether the gateway keeps its queues very short, because its machine is short of CPU for packets.
-func (g *Gate) Tight() bool { return g.tight }
-
-func (g *Gate) hurry(now clock.Time) {
-	if !g.Hurried(now) {
-		g.stayed = 0
-		g.flood.resume(now)
-	}
-	g.hurriedUntil = now.Add(hurryTime)
+// pressed reports whether requests of a higher priority than p are waiting or being refused.
+func (g *Gate) pressed(now clock.Time, p Priority) bool {
+	return g.yields(now, p) || slices.ContainsFunc(g.lines, func(l *line) bool { return l.priority > p })
 }
 
-// aim is the time in queues for which a line sets its limit, before its share by demand.
-func (g *Gate) aim() time.Duration {
-	if g.tight {
-		return tightQueue
-	}
-	return shortQueue - demandShareTime
+// sheds reports whether a line must shed for the sake of another.
+func (g *Gate) sheds(now clock.Time, p Priority) bool {
+	return g.yields(now, p) || g.saturated && now < g.shedUntil[p+1]
 }
 
-// bearable is the longest delay through which a line keeps up its floor.
-func (g *Gate) bearable(now clock.Time) time.Duration {
-	if !g.Hurried(now) {
-		return longQueue
-	}
-	return shortQueue
-}
+// guesses reports whether the gateway has many in flight, and has seen too few end to judge that. Clients turn
+// to a gateway that starts in an overload, and the more it lets in, the later it hears of the queue.
+func (g *Gate) guesses() bool { return g.inFlight >= firstFlight+3*g.ended }
 
-// arrive counts a request in a hurry. If it is refused, arrive returns how long to hold it first.
-func (g *Gate) arrive(now clock.Time, refused bool) (test time.Duration) {
-	gap := min(now.Sub(g.lastArrival), hurryTime)
-	g.lastArrival = now
-	if !refused {
+// sharedQueue is the queue that any request lengthens while the cores are saturated.
+// One that stays on its machine never meets the queue of packets, but takes the CPU from it.
+func (g *Gate) sharedQueue(now clock.Time) time.Duration {
+	if !g.saturated || g.worst == nil || now.Sub(g.worst.window.heardAt) > shortQueue+g.worst.window.queued {
 		return 0
 	}
+	return g.worst.window.queue() / 2 // That line's requests meet it both ways.
+}
+
+func (g *Gate) noteEnd(now clock.Time, l *line) {
+	if !g.troubled(now) {
+		return
+	}
+	// A slow route's news is too old.
+	if g.served.add(now); !l.hotspot && l.window.work < shortQueue && l.window.queue() >= g.sharedQueue(now) {
+		g.worst = l
+	}
+}
+
+func (g *Gate) noteRefusal(now clock.Time) {
 	g.refused.add(now)
-	g.hurriedUntil = min(g.hurriedUntil.Add(hurryShare*gap), now.Add(hurryTime))
-	if now < max(g.impatientUntil, g.nextTest) {
-		return 0
+	if g.hurry.lasts(now) && (g.saturated || now < g.impatientUntil) {
+		g.hurry.prolong(now)
+	} else if now < g.patientUntil {
+		g.patientUntil = now.Add(patienceLasts)
 	}
-	g.nextTest = now.Add(testEvery)
-	return max(leastTest, g.leftAfter+deadlineAlignment)
 }
 
-// noteStayed takes a client that has sat out a test.
+// startProbe reports whether to hold a request that is refused. Refusing at once pays only if clients then stay away.
+func (g *Gate) startProbe(now clock.Time) bool {
+	if now < max(g.nextProbe, g.impatientUntil) {
+		return false
+	}
+	g.nextProbe = now.Add(probeEvery)
+	return true
+}
+
+// noteStayed takes a client that has sat out a probe.
 func (g *Gate) noteStayed(now clock.Time) {
-	g.stayed++
-	futile := g.refused.rateAt(now) > futileRefusals*g.served.rateAt(now)
-	if g.stayed >= noiseCount && now >= g.impatientUntil && futile {
-		g.patientUntil, g.hurriedUntil = now.Add(hurryTime), now
+	if g.stayed++; g.stayed >= noiseCount && g.refused.recent(now) > futileRefusals*g.served.recent(now) {
+		g.patientUntil, g.hurry.until, g.stayed = now.Add(patienceLasts), 0, 0
 	}
 }
 
-// noteExpired takes a request whose wait has run out. No reading is taken while all clients wait, so this keeps them patient.
-func (g *Gate) noteExpired(now, arrived clock.Time) {
-	if arrived < g.patientUntil {
-		g.patientUntil = now.Add(hurryTime)
-	}
+func (g *Gate) noteImpatient(now clock.Time) {
+	g.impatientUntil, g.patientUntil, g.stayed = now.Add(patienceLasts), 0, 0
 }
-
-// noteImpatient takes the news that clients leave after that long.
-func (g *Gate) noteImpatient(now clock.Time, after time.Duration) {
-	g.impatientUntil, g.patientUntil, g.leftAfter = now.Add(impatienceLasts), 0, after
-}
-
-// aheadOfRamp matters only just after the gateway has started. Clients turn to one that starts during an overload, since
-// it alone is not refusing, and the more it lets in, the later it hears of the queue. So its lines then set a limit without news.
-func (g *Gate) aheadOfRamp() bool { return g.inFlight >= firstFlight+rampGain*g.ended }

@@ -92,7 +92,7 @@ func (s *suspect) forgotten() clock.Time {
 	if s.line == nil {
 		return s.last.Add(traitRetention)
 	}
-	return max(s.last, s.line.window.until).Add(traitRetention)
+	return max(s.last, s.line.tightUntil).Add(traitRetention)
 }
 
 // find returns the line of the request's hot spot, if it has one. A line that is
@@ -158,9 +158,9 @@ func (h *hotspots) accuse(now clock.Time, trait uint64, v visit) *suspect {
 func (s *suspect) newLine(now clock.Time, v visit, common *window) *line {
 	// What got through the queue stands in for the usual rate. The last is left out, since it ended the count.
 	rate := float64(s.again-1) / now.Sub(s.first).Seconds()
-	return &line{window: window{
-		since: s.first, until: now.Add(limitHoldTime + 2*v.queued), wanted: 1, ended: tally{start: now},
-		queued: v.queued, rate: rate, floor: rate, work: common.work, usual: common.usual,
+	until := now.Add(limitLasts + 2*v.queued)
+	return &line{hotspot: true, tightUntil: until, calmUntil: until, window: window{
+		queued: v.queued, ahead: 1, heardAt: now, rate: rate, work: common.work, usual: common.usual, samples: 1,
 	}}
 }
 

@@ -1,11 +1,14 @@
 // Package overload keeps a gateway from starting more requests than the cluster
 // can carry. It is pure: it is handed the time.
 //
-// Its one signal is the time that requests spend in queues, and its one action is to limit how
-// many of a route's requests are in flight (window.go). The rest wait at the gateway, where nothing
-// of them has run, and are refused once they have waited out their QueueTimeout (line.go). When waiting would
-// do harm, they are refused at once (gate.go).
-// If only the requests for one key meet a queue, they get a line of their own (hotspots.go).
+// There is one rule: a request starts if the queue that it would meet is short enough for its rank (window.go).
+// The queue is measured by the requests that have ended, at any depth, so the rule holds whether the bottleneck is this machine,
+// a module elsewhere or the store. A lower rank accepts a shorter queue, and so has given way before a higher one is limited at all.
+// Rank comes from the route's Priority and from how much the caller has lately had (callers.go).
+//
+// The rest wait in their route's line, where nothing of them has run, and are refused if their turn does not come (line.go).
+// If only the requests for one key meet a queue, they get a line of their own (hotspots.go). Where waiting would do
+// more harm than refusing, the lines are kept short (gate.go).
 //
 // A line that limits nothing costs a request a few additions: no allocation, timer or reading of the clock.
 package overload
@@ -17,22 +20,18 @@ import (
 	"github.com/placewell/placewell/internal/base/clock"
 )
 
-const (
-	// baseQueueTimeout outlasts a stall of two seconds, or the election of a store's leader.
-	baseQueueTimeout = 3 * time.Second
-	// Waits end at multiples of deadlineAlignment. It divides a second, so a client that honours Retry-After returns at one.
-	deadlineAlignment = 500 * time.Millisecond
-)
+// LongestWait outlasts a stall of two seconds, or the election of a store's leader.
+const LongestWait = 3 * time.Second
 
-// QueueTimeout is the longest that a request may wait, on a route with the given timeout.
-//
-// It ends at a multiple of deadlineAlignment on the wall clock, so all gateways refuse at about the same
-// instants. Retries then come back together, and are soon behind newer requests.
-// That tells them from first attempts, which nothing in a request does. Clocks
-// that disagree cost only this advantage.
-func QueueTimeout(timeout time.Duration, wall time.Time) time.Duration {
-	return min(timeout, wall.Add(baseQueueTimeout+deadlineAlignment-1).Truncate(deadlineAlignment).Sub(wall))
-}
+// Priority is a route's, as in control.Route.
+type Priority int
+
+// The priorities, in the order in which they are shed.
+const (
+	Sheddable Priority = iota - 1
+	Normal
+	Critical
+)
 
 // Limiter guards one route. The zero value is ready, and limits nothing.
 type Limiter struct {
@@ -51,7 +50,7 @@ type Reading struct {
 	// the gateway, at any depth. That includes the network and the store, so it is never 0.
 	Requests int
 	Queued   time.Duration
-	// Waiting is how many requests now wait for their turn, because a route is overloaded. It is at least 1 in a hurry.
+	// Waiting is how many requests now wait for their turn, because a route is overloaded. It is at least 1 while any are being refused.
 	Waiting int
 }
 
@@ -72,48 +71,54 @@ type URL struct {
 // WantsDetails reports whether some requests have lately met a queue that others did not.
 func (l *Limiter) WantsDetails(now clock.Time) bool { return now < l.hotspots.until }
 
-// Ticket is one request's place in a Limiter.
-type Ticket struct {
-	url              URL
-	line             *line
-	arrived, started clock.Time
-	waiter           *waiter    // nil unless it waits
-	testedUntil      clock.Time // if it is refused, and is held first to test its client's patience
-
-	// While it is in flight. See sample.
-	ahead, rate float64
+// WantsCaller reports whether the route may be limited, so that it matters who sent a request.
+func (l *Limiter) WantsCaller(now clock.Time) bool {
+	return l.common.watched(now) || l.WantsDetails(now)
 }
 
-// waiter is the part of a Ticket that only a request which waits has.
-type waiter struct {
-	place, retryPlace *list.Element
-	retries           int
-	expires           clock.Time
-	over              func()
+// Ticket is one request's place in a Limiter. The gateway sets the exported fields before Enter.
+type Ticket struct {
+	URL      URL
+	Priority Priority
+	// Caller is a hash of who sent it, and Retry says that it has been sent before. They are needed only while the limiter WantsCaller.
+	Caller uint64
+	Retry  bool
+
+	line             *line
+	rank             rank
+	arrived, started clock.Time
+	rate             float64 // of its line when it began, unless that was shedding
+	ahead            float64 // in flight when it began, itself included; 0 unless it is in flight
+
+	// While it waits.
+	place   *list.Element
+	expires clock.Time
+	over    func()
 }
 
 // InFlight reports whether the request has been admitted, and has not left.
 func (t *Ticket) InFlight() bool { return t.ahead > 0 }
 
-// Enter reports whether a request for u may start now. If not, it must Wait. Gate is its gateway's.
-func (l *Limiter) Enter(now clock.Time, t *Ticket, u URL, gate *Gate) bool {
-	t.url, t.arrived, t.line = u, now, l.hotspots.find(now, u)
-	if t.line == nil {
+// impatient reports whether it has waited so long that only a measured queue may keep it waiting.
+func (t *Ticket) impatient(now clock.Time) bool {
+	return now.Sub(t.arrived) >= t.expires.Sub(t.arrived)/2
+}
+
+// Enter reports whether a request may start now. If not, it must Wait. Gate is its gateway's.
+func (l *Limiter) Enter(now clock.Time, t *Ticket, gate *Gate) bool {
+	if t.arrived, t.line = now, l.hotspots.find(now, t.URL); t.line == nil {
 		t.line = &l.common
 	}
-	return t.line.enter(now, t, gate)
+	t.line.gate, t.line.priority = gate, t.Priority
+	return t.line.enter(now, t)
 }
 
-// Wait puts in line a request that could not Enter, and says how soon to Review it, or 0 if it must be refused
-// now. A later call of any method may end its wait, and then calls over. Retries is how often its client
-// says that it has sent it before.
-func (l *Limiter) Wait(now clock.Time, t *Ticket, queueTimeout time.Duration, retries int, over func()) time.Duration {
-	return t.line.join(now, t, waiter{retries: min(max(retries, 0), maxRetries), expires: now.Add(queueTimeout), over: over})
+// Wait puts in line a request that could not Enter, for at most patience. It reports false if the request must be refused
+// now. Otherwise a later call of any method ends the wait, and calls over. The request is then either in flight, or must be refused.
+func (l *Limiter) Wait(now clock.Time, t *Ticket, patience time.Duration, over func()) bool {
+	t.expires, t.over = now.Add(min(patience, LongestWait)), over
+	return t.line.join(now, t)
 }
-
-// Review says how soon to review a waiting request again, or 0 if its wait is over.
-// It is then either in flight, or must be refused.
-func (l *Limiter) Review(now clock.Time, t *Ticket) time.Duration { return t.line.review(now, t) }
 
 // Observe learns from a request in flight, whose work has ended after it spent
 // queued in queues. Timeout is its route's.
@@ -122,7 +127,7 @@ func (l *Limiter) Observe(now clock.Time, t *Ticket, queued, timeout time.Durati
 	l.reading.Queued += queued
 	t.line.observe(now, t, queued, timeout)
 	if t.line == &l.common {
-		l.hotspots.observe(now, visit{t.url, t.started, queued}, timeout, &l.common.window)
+		l.hotspots.observe(now, visit{t.URL, t.started, queued}, timeout, &l.common.window)
 	}
 }
 

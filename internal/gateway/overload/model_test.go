@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/placewell/placewell/internal/base/clock"
 )
 
@@ -48,6 +50,13 @@ type scenario struct {
 	owner func(at time.Duration) float64
 	// inBody puts the key among a request's details, and not in its URL.
 	inBody bool
+
+	priorities [routes]Priority
+	// crowd, if set, is more load. It is on the third route, or with greedy it has the usual mix and one sender.
+	crowd  func(at time.Duration) float64
+	greedy bool
+	// customers is how many others send, in equal parts.
+	customers int
 }
 
 const (
@@ -62,7 +71,8 @@ type job struct {
 	limiter                       *Limiter
 	ticket                        Ticket
 	url                           URL
-	hot                           bool
+	hot, inCrowd                  bool
+	caller                        uint64
 	route, hop, retries           int
 	began, entered                clock.Time
 	work, queued, asleep, delayed time.Duration
@@ -84,13 +94,16 @@ type processor struct {
 // requests that came in it. Latencies leave out sleep.
 type second struct {
 	done, ownerDone, otherDone, gaveUp, left int
-	// Waited and refused count attempts. Bystanders are the refused that had no hot key.
+	// Waited and refused count attempts. Bystanders are the refused that had no hot key, and were in no crowd.
 	waited, refused, bystanders int
 	latencies                   []time.Duration
 	// answered holds the latencies of the requests that ended in it.
 	answered []time.Duration
 	// These two are the most at any time.
 	inFlight, atOwner int
+	// These are of the first route's requests that are not the crowd's.
+	quickRefused int
+	quick        []time.Duration
 }
 
 func sum(seconds []second) (all second) {
@@ -100,9 +113,11 @@ func sum(seconds []second) (all second) {
 			all.waited + s.waited, all.refused + s.refused, all.bystanders + s.bystanders,
 			append(all.latencies, s.latencies...), append(all.answered, s.answered...),
 			max(all.inFlight, s.inFlight), max(all.atOwner, s.atOwner),
+			all.quickRefused + s.quickRefused, append(all.quick, s.quick...),
 		}
 	}
 	slices.Sort(all.latencies)
+	slices.Sort(all.quick)
 	return all
 }
 
@@ -115,6 +130,7 @@ func (s second) percentile(p int) time.Duration {
 
 const (
 	step    = 100 * time.Microsecond
+	tick    = 5 * time.Millisecond
 	origin  = clock.Time(time.Hour)
 	timeout = 30 * time.Second
 )
@@ -146,11 +162,16 @@ func (s scenario) run(seed uint64, seconds int) []second {
 		m.after(s.restart-3*time.Second, func() { m.front = m.front[1:] })
 		m.after(s.restart, func() { m.front = append(m.front, new(gateway)) })
 	}
-	var arrivals float64
+	var arrivals, extra float64
 	for at := time.Duration(0); at < time.Duration(seconds)*time.Second; at += step {
 		m.now = origin.Add(at)
 		for arrivals += s.load(at) * s.capacity * step.Seconds(); arrivals > 0; arrivals -= m.random.ExpFloat64() {
 			m.attempt(m.newJob())
+		}
+		if s.crowd != nil {
+			for extra += s.crowd(at) * s.capacity * step.Seconds(); extra > 0; extra -= m.random.ExpFloat64() {
+				m.attempt(m.newCrowdJob())
+			}
 		}
 		m.serve(&m.common, s.speed(at))
 		if s.owner != nil {
@@ -160,6 +181,11 @@ func (s scenario) run(seed uint64, seconds int) []second {
 			f()
 		}
 		delete(m.later, m.now)
+		for i := 0; at%tick == 0 && i < len(m.front); i++ {
+			if gate := &m.front[i].gate; gate.Watchful(m.now) {
+				gate.Tick(m.now, time.Unix(int64(seed)*3, int64(at)), false)
+			}
+		}
 		tally := m.second(m.now)
 		tally.inFlight, tally.atOwner = max(tally.inFlight, m.inFlight), max(tally.atOwner, len(m.keyed.queue))
 	}
@@ -175,6 +201,9 @@ func (m *model) after(d time.Duration, f func()) {
 
 func (m *model) newJob() *job {
 	j := &job{began: m.now}
+	if m.customers > 0 {
+		j.caller = xxhash.Sum64String(strconv.Itoa(m.random.IntN(m.customers)))
+	}
 	if draw := m.random.Float64(); draw < m.slow {
 		if j.asleep = cmp.Or(m.sleep, 2*time.Second); !m.mixed {
 			j.route = slowRoute
@@ -197,6 +226,16 @@ func (m *model) newJob() *job {
 	return j
 }
 
+func (m *model) newCrowdJob() *job {
+	j := m.newJob()
+	if j.inCrowd = true; m.greedy {
+		j.caller = xxhash.Sum64String("greedy")
+	} else {
+		j.route, j.asleep = otherRoute, 0
+	}
+	return j
+}
+
 func (m *model) pick() *gateway {
 	first := m.random.IntN(len(m.front))
 	for i := 0; m.wary && i < len(m.front); i++ {
@@ -210,7 +249,7 @@ func (m *model) pick() *gateway {
 func (m *model) attempt(j *job) {
 	m.common.credit -= time.Duration(m.packets * float64(time.Second) / m.capacity)
 	j.gateway = m.pick()
-	j.limiter, j.ticket = &j.gateway.limiters[j.route], Ticket{}
+	j.limiter = &j.gateway.limiters[j.route]
 	start := func() {
 		m.inFlight++
 		if m.lost == nil || m.lost(m.now.Sub(origin)) == 0 || m.spared > 0 && m.random.Float64() < m.spared {
@@ -224,11 +263,11 @@ func (m *model) attempt(j *job) {
 		}
 		m.after(j.queued, func() { m.enqueue(j) })
 	}
-	url := j.url
+	j.ticket = Ticket{URL: j.url, Priority: m.priorities[j.route], Caller: j.caller, Retry: j.retries > 0}
 	if !j.limiter.WantsDetails(m.now) {
-		url.Details = nil
+		j.ticket.URL.Details = nil
 	}
-	if j.limiter.Enter(m.now, &j.ticket, url, &j.gateway.gate) {
+	if j.limiter.Enter(m.now, &j.ticket, &j.gateway.gate) {
 		start()
 		return
 	}
@@ -242,14 +281,9 @@ func (m *model) attempt(j *job) {
 			m.refuse(j)
 		}
 	}
-	queueTimeout := QueueTimeout(timeout, time.Unix(0, int64(m.now)))
-	pause := j.limiter.Wait(m.now, &j.ticket, queueTimeout, j.retries, over)
-	if pause == 0 {
+	if !j.limiter.Wait(m.now, &j.ticket, timeout, over) {
 		over()
-		return
-	}
-	m.after(pause, func() { m.review(j, &waits, over) })
-	if m.patience > 0 {
+	} else if m.patience > 0 {
 		m.after(m.patience, func() {
 			if waits {
 				waits = false
@@ -259,22 +293,14 @@ func (m *model) attempt(j *job) {
 	}
 }
 
-func (m *model) review(j *job, waits *bool, over func()) {
-	if !*waits {
-		return
-	}
-	if d := j.limiter.Review(m.now, &j.ticket); d > 0 {
-		m.after(d, func() { m.review(j, waits, over) })
-	} else if *waits {
-		over()
-	}
-}
-
 func (m *model) refuse(j *job) {
 	j.gateway.avoidedUntil = m.now.Add(time.Second)
 	first := m.second(j.began)
-	if first.refused++; !j.hot {
+	if first.refused++; !j.hot && !j.inCrowd {
 		first.bystanders++
+	}
+	if j.route == quickRoute && !j.inCrowd {
+		first.quickRefused++
 	}
 	if m.now.Sub(j.began) >= m.retries {
 		m.second(m.now).gaveUp++
@@ -363,5 +389,8 @@ func (m *model) finish(j *job) {
 		tally.otherDone++
 	}
 	latency := m.now.Sub(j.began) - j.asleep - j.delayed
+	if j.route == quickRoute && !j.inCrowd {
+		first.quick = append(first.quick, latency)
+	}
 	first.latencies, tally.answered = append(first.latencies, latency), append(tally.answered, latency)
 }

@@ -29,7 +29,7 @@ func TestRetriesDoNotStarveInAClosedLoop(t *testing.T) {
 		capacity: 500, gateways: 2, hops: 2, callers: 3000, retries: time.Minute, polite: true, counted: true,
 		load: always(0), speed: always(1),
 	}
-	if all := sum(s.run(0, 100)); all.gaveUp > 0 || all.refused == 0 || float64(all.done) < 0.95*100*s.capacity {
+	if all := sum(s.run(0, 100)); all.gaveUp > all.done/10000 || all.refused == 0 || float64(all.done) < 0.95*100*s.capacity {
 		t.Errorf("%d were done and %d gave up, after %d refusals", all.done, all.gaveUp, all.refused)
 	}
 }

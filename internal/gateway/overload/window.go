@@ -8,218 +8,106 @@ import (
 )
 
 const (
-	// shortQueue is the time in queues, over the usual, at which the limit aims.
-	shortQueue = 100 * time.Millisecond
-	// demandShareTime is the part of shortQueue that is given out by demand: each line may have
-	// that long of its own arrivals in flight. So lines that meet the same queue admit the
-	// same fraction of their requests, and each further multiple of the capacity that is
-	// offered makes the queue this much longer.
-	demandShareTime = 30 * time.Millisecond
-	// longQueue is the longest delay through which the floor's rate is kept up. Some delays
-	// are not cured by admitting less: a stall, a slow disk, a busy neighbour.
-	longQueue = 850 * time.Millisecond
-	// The floor rises by floorGrowth of itself in a second. It falls to floorFall of itself, at most once in limitHoldTime.
-	floorGrowth, floorFall = 0.2, 0.5
-	// adjustInterval is how often the limit is set, from the requests that have ended.
-	adjustInterval = 50 * time.Millisecond
-	// maxGrowth bounds what one request can say for a higher limit. So a route is
-	// limited once a third of its requests are stuck, and not for one slow replica.
-	maxGrowth = 1.5
-	// limitHoldTime is how long a limit outlasts the last sign of a queue. It is shorter than
-	// baseQueueTimeout, so that a false alarm refuses nobody.
-	limitHoldTime = 2 * time.Second
-	// The usual work is the mean of about this many requests, since a route may mix quick and slow ones.
-	workSamples = 128
+	// shortQueue is what a request accepts until its line sheds, and longQueue is what a route's usual rate accepts.
+	// Some delays are not cured by admitting less: a stall, a slow disk, a busy neighbour.
+	shortQueue, longQueue = 100 * time.Millisecond, 850 * time.Millisecond
+	// The means are of the last meanSamples requests, or of the last meanSpan if that has fewer.
+	meanSamples, meanSpan = 16, 100 * time.Millisecond
+	// The usual delay rises by a part in usualRise of the time that passes, and falls over usualFall.
+	usualRise, usualFall = 200, 500 * time.Millisecond
+	// The usual work is the mean of about workSamples requests, since a route may mix quick and slow ones.
+	workSamples = 64
+	// Through any delay a line keeps a part in leastKept of its usual rate, and so finds out when the delay ends.
+	leastKept = 8
+	// The beat comes once in beatEvery, and a queue has drained within drainTime of it.
+	beatEvery, drainTime = 8 * time.Second, 3 * time.Second
 )
 
-// window is how many requests may be in flight. Its signal is the time that they
+// window is how many of a line's requests may be in flight. Its signal is the time that they
 // spent in queues, never their latency, since some rightly take seconds.
-//
-// It aims for a short queue, but to one gateway a queue and a delay that load does not cause look
-// the same. So the limit always carries a floor rate, which rises while requests wait and none is refused. It falls only when
-// most of them meet a delay that is too long to bear. Once a line is shedding, only a trial tells the two apart (trial.go).
 type window struct {
-	since, until clock.Time // there is a limit between them
-	wanted       float64    // in flight, before the share by demand
-	floor        float64    // requests a second
-	fellAt       clock.Time // when the floor last fell
-	demand       meter      // of the requests that come, admitted or not
-	ended        tally
-	trial        trial
-	// The means of the last period.
-	queued, latency time.Duration
-	congested       bool // they were over the aim
-
-	// stalled is how many were in flight at the end of a slow route's last stall.
-	stalled         float64
-	stallHeardUntil clock.Time
+	// These are recent means, as of heardAt: the time in queues, and the number that a request found in flight.
+	queued  time.Duration
+	ahead   float64
+	heardAt clock.Time
 
 	// What the requests are like without a queue: how many come in a second, the time
 	// that they work or sleep, and the delay that is not a queue's, such as the network's.
 	rate        float64
 	work, usual time.Duration
-	workCount   int // of the requests in the mean of work
+	samples     int
+
+	// excused is a further delay that admitting less did not cure. Draining says that this is being tested.
+	excused  time.Duration
+	draining bool
 }
 
-// lineState is what a window needs to know of its line.
-type lineState struct {
-	limited, shedding, anyWaiting bool
-	// bearable is longQueue, or less if clients would not wait for that.
-	bearable time.Duration
-	tight    bool // as in Gate
+// queue is the part of the delay that admitting less should cure.
+func (w *window) queue() time.Duration { return max(w.queued-w.usual-w.excused, 0) }
+
+// unqueued is a request's latency without that.
+func (w *window) unqueued() time.Duration { return max(w.work+w.usual+w.excused, time.Millisecond) }
+
+// limit applies Little's law: at the same rate, the number in flight scales with the latency. It scales the number that
+// requests met, and not the last limit, so news that comes late or in waves is not acted on twice.
+//
+// A part is given out by the usual rate, so that lines which meet the same queue keep the same share of theirs.
+func (w *window) limit(queue, aim, share time.Duration) float64 {
+	if queue < aim/2 {
+		aim += w.unqueued() / 6 // A slow route can grow only once in each of its round trips.
+	}
+	latency := float64(w.unqueued() + queue)
+	wanted := w.ahead*float64(w.unqueued()+aim)/latency + w.rate*share.Seconds()
+	// If the queue is one that the line only lengthens, its requests end sooner, so fewer make the same rate.
+	return wanted * float64(w.unqueued()+w.queue()) / latency
 }
 
-// sample is what one request met.
-type sample struct {
-	ahead        float64 // in flight when it began, itself included
-	rate         float64 // the demand then, if all of that was being admitted
-	queued, work time.Duration
-	unbearable   bool // it queued for about as long as the line bears, or longer
+// usualFlight is how many in flight keep up the usual rate through a queue.
+func (w *window) usualFlight(queue time.Duration) float64 {
+	return w.rate * (w.unqueued() + queue).Seconds()
 }
 
-// tally adds up the requests that have ended since start.
-type tally struct {
-	start             clock.Time
-	count, unbearable int
-	queued, work      time.Duration
-	scale, wanted     float64
-	squares           float64 // of the times in queues
-}
-
-// guesses reports whether nothing but the Ramp can have set a limit.
-func (w *window) guesses() bool { return w.latency == 0 }
-
-// queue is the part of the last period's delay that the line takes for a queue.
-func (w *window) queue() time.Duration { return w.queued - max(w.usual, w.trial.excused) }
-
-// carrying is how many in flight keep up a rate, through a queue that long.
-func (w *window) carrying(rate float64, queue time.Duration) float64 {
-	return rate * (w.work + w.usual + queue).Seconds()
-}
-
-// unbearable is the delay from which a line takes its floor to be too high, when it would keep that up through bearable.
-func unbearable(bearable time.Duration) time.Duration { return bearable * 85 / 100 }
-
-// byChance is how far above its mean a count of random arrivals often is.
+// byChance is how far above its mean a count of random arrivals may be.
 func byChance(mean float64) float64 { return 2 * math.Sqrt(mean) }
 
-// limit is above 0. It is the line's fair part of a short queue, or what keeps up the floor if that is more.
-func (w *window) limit(now clock.Time, line lineState) float64 {
-	demand, queue := w.demand.rate, w.queued-w.usual
-	if line.tight {
-		return w.wanted + demand*tightShareTime.Seconds() + min(byChance(demand*w.work.Seconds()), 1)
+// observe takes a request that has ended. Calm says that none is waiting or being refused.
+func (w *window) observe(now clock.Time, ahead float64, queued, work time.Duration, calm bool) {
+	gap := min(now.Sub(w.heardAt), meanSpan)
+	if w.heardAt = now; w.samples == 0 {
+		w.queued, w.ahead, w.usual = min(queued, longQueue/2), ahead, min(queued, longQueue/2)
 	}
-	fair := w.wanted + demand*demandShareTime.Seconds() + min(byChance(demand*w.work.Seconds()), noiseCount)
-	// A slow route would take long to regrow, so good news makes room for all its demand at once.
-	// A long usual delay gets no such room: a line that began in an overload takes that for usual.
-	if queue < shortQueue/2 || !line.shedding && !w.congested {
-		fair = max(fair, w.carrying(demand, w.work/8-max(w.usual-shortQueue, 0))+byChance(demand*w.work.Seconds()))
+	weight := max(float64(gap)/float64(2*meanSpan), 1.0/meanSamples)
+	if ahead <= 1 && queued < w.queued && !calm {
+		weight = 0.75 // It went alone, so the other news is older than it is.
 	}
-	if w.trial.excused > 0 && w.queue() < shortQueue/2 {
-		tried := w.carrying(w.trial.rate, w.trial.excused-w.usual)
-		fair = max(fair, tried+byChance(tried))
-	}
-	if !line.shedding && now < w.stallHeardUntil {
-		fair = max(fair, w.stalled*9/8+byChance(w.stalled))
-	}
-	if line.shedding || now.Sub(w.since) > baseQueueTimeout {
-		return max(fair, w.carrying(w.floor, min(queue*11/10, line.bearable)))
-	}
-	usual := w.carrying(w.floor, line.bearable) // it may be only a stall
-	return max(fair, usual+byChance(usual))
-}
+	// No request counts for much more than the mean, so a few that are stuck limit nothing.
+	w.queued += time.Duration(weight * float64(min(queued, 2*w.queued+shortQueue)-w.queued))
+	w.ahead += weight * (ahead - w.ahead)
 
-// add applies Little's law: at the same rate, the number in flight scales with the
-// latency. It scales the number that the request met, not the present limit, so news
-// that comes late or in waves is not acted on twice. It reports whether a period is over.
-func (w *window) add(now clock.Time, s sample, short, leeway time.Duration) bool {
-	t := &w.ended
-	if t.start == 0 {
-		t.start, w.work, w.usual = now, s.work, min(s.queued, longQueue/2)
+	// Under a queue, a handler's wait for the CPU passes for work.
+	if queued < w.usual+w.excused+shortQueue && (calm || work < w.work || work > w.work+shortQueue) || w.samples == 0 {
+		w.samples = min(w.samples+1, workSamples)
+		w.work += (work - w.work) / time.Duration(w.samples)
 	}
-	if s.rate > 0 && s.queued < w.usual+shortQueue {
-		w.rate += (s.rate - w.rate) / max(s.rate, 1) // over about a second, so that a burst is not taken for usual
-		w.floor = w.rate
-	}
-	// A slow route learns late, so it has more room to grow, and quick ones give way first.
-	unqueued := s.work + w.usual
-	aim := unqueued + short + max(unqueued/16, leeway, w.trial.excused-w.usual)
-	scale := min(float64(aim)/float64(max(s.work+s.queued, 1)), maxGrowth)
-	if s.unbearable {
-		t.unbearable++
-	}
-	t.count++
-	t.queued += s.queued
-	t.squares += float64(s.queued) * float64(s.queued)
-	t.work += s.work
-	t.scale += scale
-	t.wanted += scale * s.ahead
-	return now.Sub(t.start) >= adjustInterval
-}
-
-// noteStall is told of a request that has ended while there is no limit. A long delay that comes all at once is a stall, since
-// a queue takes time to grow. Each request in flight has met it, and tells of it only as it ends. A slow route would refuse
-// requests for that long, with no queue left. So it may keep as many in flight as the stall has left it with, up to twice the usual.
-func (w *window) noteStall(now clock.Time, queued time.Duration, inFlight float64) {
-	if queued > w.usual+longQueue && w.queue() < shortQueue && w.work > baseQueueTimeout {
-		w.stalled, w.stallHeardUntil = min(inFlight, 2*w.carrying(w.rate, 0)), now.Add(w.work+queued)
+	w.usual -= max(w.usual-w.queued, 0) * gap / usualFall
+	w.excused -= min(max(w.usual+w.excused-2*w.queued, 0)*gap/usualFall, w.excused)
+	if calm && w.usual < min(w.queued, longQueue/2) {
+		w.usual += gap / usualRise
 	}
 }
 
-// adjust ends a period.
-func (w *window) adjust(now clock.Time, line lineState) {
-	t, elapsed := w.ended, now.Sub(w.ended.start)
-	queued, work := t.queued/time.Duration(t.count), t.work/time.Duration(t.count)
-	wanted, congested := t.wanted/float64(t.count), t.scale < float64(t.count)
-	if line.limited && !congested {
-		wanted = max(wanted, w.wanted)
-	}
-	if line.shedding {
-		// A slow route hears what the limit was a whole latency ago, and would repeat any wave in it for ever.
-		wanted = w.wanted + (wanted-w.wanted)*min(float64(elapsed)/float64(max(w.work, 1)), 1)
-	}
-	w.ended, w.wanted, w.congested = tally{start: now}, wanted, congested
-	w.queued, w.latency, w.usual = queued, queued+work, min(w.usual, queued)
-	w.moveFloor(now, t, line)
-	w.trial.observe(now, t, w, line)
-	// A line that was limited from its start knows only the work of requests that failed. If it waited
-	// for the limit to end, it would never make room for a slow route's demand, and would go on shedding.
-	underrated := w.workCount < workSamples && work > w.work+shortQueue
-	if !congested && (!line.limited || underrated) {
-		w.workCount = min(w.workCount+t.count, max(workSamples, t.count))
-		w.work += (work - w.work) * time.Duration(t.count) / time.Duration(w.workCount)
-	}
+// excuse is for a line that sheds. Beat is the time since the last beat of the wall clock, on which all gateways agree.
+//
+// To one gateway a queue and a delay that load does not cause look the same, but a queue does not outlast a cut in every
+// gateway's rate. So all lines give up their excuses on the beat. A line that then serves less than it used to excuses the delay that remains.
+func (w *window) excuse(beat time.Duration) {
 	switch {
-	case !line.limited && !congested:
-		w.usual = min(w.usual+time.Millisecond/4, queued)
-		return
-	case !line.limited:
-		w.since = now
-	case !congested && !line.shedding && queued < w.usual+shortQueue/2:
-		w.until = min(w.until, now.Add(limitHoldTime))
-		if !line.anyWaiting {
-			w.since = now // the next queue is a new one
-		} else if w.usual > shortQueue {
-			w.until = now.Add(limitHoldTime) // what it takes for the usual delay may be the queue of an overload
+	case beat < drainTime/2:
+		w.excused, w.draining = 0, true
+	case beat >= drainTime && w.draining:
+		if w.draining = false; w.ahead < w.usualFlight(w.queue()) {
+			lost := 1 - w.ahead/w.usualFlight(w.queue())
+			w.excused = min(time.Duration(float64(w.queue())*lost*lost*3/2), longQueue)
 		}
-		return
-	}
-	// Lifting the limit lets the whole line in, so a gap in the news must not do it. Gaps are as long as the queue.
-	w.until = now.Add(limitHoldTime + 2*queued)
-}
-
-// moveFloor raises the floor while requests wait, and lowers it under an unbearable delay.
-func (w *window) moveFloor(now clock.Time, t tally, line lineState) {
-	switch {
-	case !line.anyWaiting:
-	case 2*t.unbearable <= t.count:
-		if !line.shedding {
-			w.floor = min(max(w.floor, w.demand.rate/32)*(1+floorGrowth*min(now.Sub(t.start).Seconds(), 1)), 2*w.demand.rate)
-		}
-	case !line.shedding:
-		w.floor = min(w.floor, w.rate)
-	case now.Sub(w.fellAt) > limitHoldTime:
-		// Some requests are served even through a delay that no limit cures.
-		w.floor, w.fellAt = max(w.floor*floorFall, min(w.rate/2, w.demand.rate/6)), now
 	}
 }

@@ -12,7 +12,6 @@ import (
 
 	"github.com/placewell/placewell/internal/base/cores"
 	"github.com/placewell/placewell/internal/cluster/lease"
-	"github.com/placewell/placewell/internal/gateway/overload"
 	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
@@ -25,11 +24,8 @@ func (r *rig) setIdle(idle uint64) {
 	}
 }
 
-func storeThrottling(throttled *atomic.Bool) func(float64) int {
-	return func(ignored float64) int {
-		throttled.Store(ignored > 0)
-		return 0
-	}
+func storeThrottling(throttled *atomic.Bool) func(float64) {
+	return func(ignored float64) { throttled.Store(ignored > 0) }
 }
 
 // shakeHands opens a connection every millisecond for span.
@@ -48,8 +44,9 @@ func TestLateHandshakesRefuseRequestsAndThrottleConnections(t *testing.T) {
 		proxies            Proxies
 		refused, throttled bool
 	}{
-		"a machine that is behind":     {30 * time.Millisecond, 0, nil, true, true},
-		"the same behind a proxy":      {30 * time.Millisecond, 0, make(Proxies, 1), true, false},
+		"a machine that is behind":     {80 * time.Millisecond, 0, nil, true, false},
+		"one that is far behind":       {300 * time.Millisecond, 0, nil, true, true},
+		"the same behind a proxy":      {300 * time.Millisecond, 0, make(Proxies, 1), true, false},
 		"a network that has slowed":    {300 * time.Millisecond, 4, nil, false, false},
 		"a busy machine that keeps up": {time.Millisecond, 0, nil, false, false},
 	} {
@@ -60,8 +57,10 @@ func TestLateHandshakesRefuseRequestsAndThrottleConnections(t *testing.T) {
 				r.config.Throttle, r.config.Proxies = storeThrottling(&throttled), c.proxies
 				r.setIdle(c.idle)
 				r.shakeHands(time.Second, 0)
-				r.shakeHands(60*time.Millisecond, c.late)
-				r.start("/only") // The first refusal is held, to test its client's patience.
+				r.shakeHands(100*time.Millisecond, c.late)
+				for range 5 { // The line is short, and the first refusal is held to test its client's patience.
+					r.start("/only")
+				}
 				synctest.Wait()
 				began := time.Now()
 				if c.refused {
@@ -69,10 +68,11 @@ func TestLateHandshakesRefuseRequestsAndThrottleConnections(t *testing.T) {
 				} else {
 					r.expect(r.post("/only", ""), http.StatusOK, "done")
 				}
-				if throttled.Load() != c.throttled || time.Since(began) > reviewEvery {
+				if throttled.Load() != c.throttled || time.Since(began) > tickEvery {
 					t.Errorf("throttling is %t, and a request took %v", throttled.Load(), time.Since(began))
 				}
 				time.Sleep(3 * time.Second)
+				defer time.Sleep(time.Minute)
 				if throttled.Load() {
 					t.Error("connections are still throttled")
 				}
@@ -92,7 +92,7 @@ func TestAGatewayWithoutALeaseSlowsClientsThatSaturateIt(t *testing.T) {
 			var lateAttempts atomic.Int32
 			var clients sync.WaitGroup
 			if saturated {
-				clients.Go(func() { r.shakeHands(time.Second, 30*time.Millisecond) })
+				clients.Go(func() { r.shakeHands(time.Second, 80*time.Millisecond) })
 			}
 			for range 10 {
 				clients.Go(func() {
@@ -116,6 +116,7 @@ func TestAGatewayWithoutALeaseSlowsClientsThatSaturateIt(t *testing.T) {
 func TestABurstIsNoOverload(t *testing.T) {
 	t.Run("over a slow network, at an idle machine", func(t *testing.T) { serveABurst(t, time.Second, 200*time.Millisecond, 9) })
 	t.Run("at a busy machine that keeps up", func(t *testing.T) { serveABurst(t, time.Second, 3*time.Millisecond, 0) })
+	t.Run("as a zone's clients come over", func(t *testing.T) { serveABurst(t, 40*time.Millisecond, 39*time.Millisecond, 0) })
 	t.Run("after a stall of a busy machine", func(t *testing.T) { serveABurst(t, 20*time.Millisecond, 60*time.Millisecond, 0) })
 }
 
@@ -123,11 +124,10 @@ func TestABurstIsNoOverload(t *testing.T) {
 func serveABurst(t *testing.T, span, late time.Duration, idle uint64) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t, func(http.ResponseWriter, *http.Request) { time.Sleep(100 * time.Millisecond) })
-		r.config.Throttle = func(ignored float64) int {
+		r.config.Throttle = func(ignored float64) {
 			if ignored > 0 {
 				t.Error("new connections were kept out")
 			}
-			return 0
 		}
 		r.setIdle(idle)
 		r.shakeHands(time.Second, 0)
@@ -159,10 +159,10 @@ func TestManyClientsThatConnectAtOnceAreNotRefused(t *testing.T) {
 	}
 }
 
-// A node reports each new connection as Hopeless while a crowd of TLS handshakes waits.
+// A node reports each new connection as a second late while a crowd of TLS handshakes waits.
 func TestManyClientsThatConnectAtOnceByTLSAreNotRefused(t *testing.T) {
 	var wrong error
-	if refused := refusedOfNewClients(t, func() time.Duration { return overload.Hopeless }); refused > 0 {
+	if refused := refusedOfNewClients(t, func() time.Duration { return time.Second }); refused > 0 {
 		wrong = fmt.Errorf("%d were refused at the load that had just been served", refused)
 	}
 	knownbug.Expect(t, "new-tls-clients-are-refused", wrong)
@@ -199,7 +199,7 @@ func TestASlowNetworkAfterAFloodKeepsNobodyFromAnIdleMachine(t *testing.T) {
 		r.config.Throttle = storeThrottling(&throttled)
 		r.readCores = func() cores.Ticks { return cores.Ticks{Idle: idle.Add(idleEach.Load()), All: all.Add(10)} }
 		r.shakeHands(time.Second, 0)
-		for _, ticks := range []uint64{0, 3, 8} {
+		for _, ticks := range []uint64{0, 1, 8} {
 			idleEach.Store(ticks)
 			if r.shakeHands(time.Second, 300*time.Millisecond); throttled.Load() != (ticks < 8) {
 				t.Errorf("with cores that are idle for %d ticks in 10, throttling is %t", ticks, throttled.Load())

@@ -1,0 +1,85 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/gateway/overload"
+)
+
+const (
+	// tickEvery is how often the gate is given the time while it is watchful.
+	tickEvery = 5 * time.Millisecond
+	// The cores are saturated if they have been idle for under mostIdle of about the last meanOf readings, each of at least coresSpan.
+	mostIdle, meanOf, coresSpan = 0.2, 8, 30 * time.Millisecond
+)
+
+// NoteHandshake is told how much longer than usual a new connection took to open.
+func (g *Gateway) NoteHandshake(late time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := g.config.Now()
+	g.gate.NoteHandshake(now, late)
+	g.startTicks(now)
+}
+
+// Tight reports whether the gateway is turning requests away while its own machine is short of CPU.
+func (g *Gateway) Tight() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.gate.Tight(g.config.Now())
+}
+
+// TakeQueueing returns the queueing that the gateway's requests have shown since the last call.
+func (g *Gateway) TakeQueueing() overload.Reading {
+	reading := overload.Reading{Waiting: int(g.waiting.Load())}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.gate.Shedding(g.config.Now()) {
+		reading.Waiting++
+	}
+	for _, v := range g.versions {
+		for _, e := range v.entries {
+			e.limiter.AddReading(&reading)
+		}
+	}
+	return reading
+}
+
+// startTicks is called with mu held.
+func (g *Gateway) startTicks(now clock.Time) {
+	if !g.ticking && g.gate.Watchful(now) {
+		g.ticking = true
+		go g.tickGate()
+	}
+}
+
+// tickGate runs for as long as the gate is watchful. Otherwise the gate costs a gateway nothing.
+func (g *Gateway) tickGate() {
+	ticks, readAt := g.readCores(), time.Now()
+	idle, readings := 1.0, 0.0
+	for g.tick(idle < mostIdle) {
+		if time.Sleep(tickEvery); time.Since(readAt) < coresSpan {
+			continue
+		}
+		next := g.readCores()
+		if readAt = time.Now(); next.All != ticks.All {
+			readings++
+			idle += (next.IdleSince(ticks) - idle) / min(readings, meanOf)
+			ticks = next
+		}
+	}
+}
+
+func (g *Gateway) tick(saturated bool) (watchful bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := g.config.Now()
+	g.gate.Tick(now, time.Now(), saturated)
+	// A proxy would take a gateway that ignores its connections for dead, and add its load to the others'.
+	if len(g.config.Proxies) == 0 {
+		g.config.Throttle(1 - g.gate.Answers())
+	}
+	g.ticking = g.gate.Watchful(now)
+	return g.ticking
+}

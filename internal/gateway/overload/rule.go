@@ -1,0 +1,136 @@
+package overload
+
+import (
+	"math"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/clock"
+)
+
+// A limit outlasts the last sign of a queue by limitLasts. That is well under LongestWait, so a false alarm refuses nobody.
+const limitLasts = time.Second
+
+// class is the queues that the requests of one Priority accept.
+type class struct {
+	// tight is the aim of a line that sheds. A modest caller accepts half as much again.
+	tight time.Duration
+	// Until then the aim is calm, and grows by a part in leeway of the line's longest wait. So lines
+	// of one class that share a bottleneck come to wait equally long, and those of a lower class wait longer.
+	calm, leeway time.Duration
+	// bearable is the longest queue through which the line keeps up its usual rate until it sheds.
+	bearable time.Duration
+}
+
+var classes = [...]class{
+	Sheddable + 1: {tight: 5 * time.Millisecond, calm: 5 * time.Millisecond, leeway: 32, bearable: longQueue * 3 / 4},
+	Normal + 1:    {tight: 15 * time.Millisecond, calm: shortQueue, leeway: 4, bearable: longQueue},
+	Critical + 1:  {tight: 30 * time.Millisecond, calm: 2 * shortQueue, leeway: 1, bearable: longQueue * 3 / 2},
+}
+
+// aim is the queue that a request of that rank accepts.
+func (l *line) aim(now clock.Time, r rank) time.Duration {
+	c := l.class()
+	aim := c.tight
+	switch {
+	case l.sheds(now):
+	case r != greedy:
+		aim = c.calm + l.waited(now)/c.leeway + l.window.work/8
+	default:
+		aim += l.waited(now)/classes[0].leeway + l.window.work/8
+	}
+	if r == modest {
+		aim += aim / 2
+	}
+	return aim
+}
+
+// limit is the rule of admission: how many may be in flight when a request of that rank starts.
+// It is what keeps the queue at the aim, or what keeps up a part of the usual rate if that is more.
+func (l *line) limit(now clock.Time, r rank) float64 {
+	w, c := &l.window, l.class()
+	aim, until, sheds := l.aim(now, r), l.calmUntil, l.sheds(now)
+	if sheds || r == greedy {
+		until = l.tightUntil
+	}
+	if now >= until && !l.shedding.lasts(now) || w.samples == 0 {
+		return math.Inf(1)
+	}
+	queue, share := l.queue(now), c.tight
+	if l.gate.yields(now, l.priority) {
+		share /= leastKept
+	}
+	// The news of a slow route is old, and may be of a stall that has ended.
+	limit, bearable := w.limit(queue, aim, share), c.bearable+w.work/4
+	switch {
+	case w.heardAt >= until: // It sheds, yet has met no queue for a while.
+		return max(2*limit, w.usualFlight(0)) + byChance(limit)
+	case queue < aim+w.work/32, !sheds && queue < bearable:
+		return max(limit, w.usualFlight(min(queue*5/4+w.work/8, bearable))+byChance(w.usualFlight(min(queue, 2*shortQueue))))
+	case w.rate == 0 && w.queue() > LongestWait: // The line has known nothing but an outage.
+		return max(limit, noiseCount)
+	case !sheds, w.queue() > LongestWait: // No limit allows so long a queue. It is an outage, which fewer requests would not shorten.
+		return max(limit, w.usualFlight(bearable))
+	}
+	return max(limit, w.usualFlight(min(w.queue(), bearable))/leastKept)
+}
+
+// queue is what a request of the line would meet, or would lengthen.
+func (l *line) queue(now clock.Time) time.Duration {
+	if l.sheds(now) {
+		return max(l.window.queue(), l.gate.sharedQueue(now))
+	}
+	return l.window.queue()
+}
+
+// open reports whether a request may start. A limit under one is kept by resting between
+// requests, since hundreds of gateways with one request each can be too many for the owner of a key.
+func (l *line) open(now clock.Time, r rank) (limit float64, _ bool) {
+	if l.shut || l.priority < Critical && l.gate.behind(now) {
+		return 0, false
+	}
+	if oldest := l.waiting[r].Front(); l.gate.guesses() && (oldest == nil || !oldest.Value.(*Ticket).impatient(now)) {
+		return 0, false
+	}
+	limit = max(l.limit(now, r), 0.01)
+	rest := min(float64(l.lastEnd.Sub(l.lastStart))*(1/limit-1), float64(mostPatience))
+	if now < l.paced && l.shedding.lasts(now) {
+		return 0, false
+	}
+	return limit, l.inFlight(now) < limit && (limit >= 1 || float64(now.Sub(l.lastEnd)) >= rest)
+}
+
+func (l *line) observe(now clock.Time, t *Ticket, queued, timeout time.Duration) {
+	w, c := &l.window, l.class()
+	if queued < longQueue {
+		if w.queued > LongestWait { // The outage is over, and what is still in flight is stuck in it.
+			l.flight, w.queued = flight{recentFrom: now, olderFrom: now}, w.usual+shortQueue/2
+			if w.rate == 0 { // It has known nothing else, so it starts afresh.
+				l.shedding.until, l.tightUntil, l.calmUntil, w.samples = 0, 0, 0, 0
+			}
+		}
+		l.promptStart, l.promptEnd = max(l.promptStart, t.started), now
+	} else if !l.flight.counts(t) && l.promptStart > t.started.Add(longQueue) {
+		return // It was stuck while later ones got through.
+	}
+	// A rate is usual if it met no queue, or has kept the line level for long.
+	if level := now.Sub(l.lastShort) > LongestWait && l.waiters > 0 && !l.sheds(now); t.rate > 0 && (level || queued < w.usual+w.excused+shortQueue) {
+		w.rate += (t.rate - w.rate) * max(min(now.Sub(w.heardAt).Seconds(), 1), 1/float64(1+w.samples*w.samples))
+	}
+	w.observe(now, t.ahead, queued, max(now.Sub(t.started)-queued, 0), len(l.gate.lines) == 0 && !l.gate.troubled(now))
+	if l.gate.pressed(now, l.priority) || l.gate.behind(now) {
+		w.excused, w.draining = 0, false
+	} else if l.sheds(now) {
+		w.excuse(l.gate.beat)
+	} else {
+		w.draining = false
+	}
+	l.gate.noteEnd(now, l)
+	// Lifting a limit lets the whole line in, so a gap in the news must not do it. Gaps are as long as the queue.
+	queue, until := l.queue(now), now.Add(limitLasts+2*w.queued)
+	if queue > c.tight {
+		l.tightUntil = until
+	}
+	if queue > min(c.calm+w.work/4, timeout/4) {
+		l.calmUntil, l.tightUntil = until, until
+	}
+}
