@@ -22,7 +22,7 @@ type attempt struct {
 	// again says that another attempt is safe, and may do better.
 	again      bool
 	retryAfter time.Duration
-	// saturated says that the gateway has no CPU to spare for retries.
+	// saturated says that the gateway is overloaded.
 	saturated bool
 }
 

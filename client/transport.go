@@ -102,13 +102,13 @@ func (e *Error) Error() string {
 func (e *Error) Unwrap() error { return e.Err }
 
 // Transport is an http.RoundTripper. Its zero value is ready, and it is safe for
-// concurrent use. Share one, since its requests have one budget for retries to saturated gateways.
+// concurrent use. Share one, since in an overload it holds back its requests and retries by how many are answered.
 //
 // GET, HEAD, OPTIONS and TRACE get no key, which would cost two durable writes:
 // HTTP defines them as harmless to repeat. Set KeyHeader on one that is not.
 type Transport struct {
-	// Base sends each attempt. It is http.DefaultTransport if nil. It must be an
-	// *http.Transport, or pass requests on to one with their contexts.
+	// Base sends each attempt. It is http.DefaultTransport if nil, which shares a connection
+	// by HTTP/2 if the URL is https. It must be an *http.Transport, or pass requests on to one with their contexts.
 	Base http.RoundTripper
 	// Patience is how long after the first attempt another may begin. Keep it well
 	// below the nodes' --keep-keys. With 0 it is DefaultPatience, which starts
@@ -117,7 +117,8 @@ type Transport struct {
 	// 90 seconds of the first attempt.
 	Patience time.Duration
 
-	budget budget
+	budget   budget
+	throttle throttle
 }
 
 // RoundTrip sends the request until it has a final answer, its context ends or
@@ -126,7 +127,7 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	x := &exchange{
 		base: cmp.Or(t.Base, http.DefaultTransport), request: request.Clone(beforeTimeout(request)),
 		giveUp: time.Now().Add(cmp.Or(t.Patience, DefaultPatience)), outwaits: t.Patience == 0,
-		backoff: sleep.Backoff{First: firstPause, Longest: longestPause}, budget: &t.budget,
+		backoff: sleep.Backoff{First: firstPause, Longest: longestPause}, budget: &t.budget, throttle: &t.throttle,
 	}
 	if x.request.Header == nil {
 		x.request.Header = http.Header{}
@@ -213,6 +214,7 @@ type exchange struct {
 	backoff   sleep.Backoff
 	retries   int
 	budget    *budget
+	throttle  *throttle
 	// outwaits says that giveUp moves on for as long as the key is running.
 	outwaits bool
 	// renewable is the time up to which renew may move giveUp, or zero.
@@ -229,9 +231,15 @@ type exchange struct {
 // run makes attempts until one has an answer, or no more may be made.
 func (x *exchange) run() (*http.Response, error) {
 	for {
-		a := x.attempt()
+		a := attempt{cause: errHeldBack, again: true, saturated: true, retryAfter: time.Second}
+		if x.retries > 0 || !x.throttle.holds(x.request) {
+			if a = x.attempt(); a.saturated {
+				x.throttle.noteRefusal(x.request)
+			}
+		}
 		if a.answer != nil {
 			x.budget.noteAnswer()
+			x.throttle.noteAnswer(x.request)
 			return a.answer, nil
 		}
 		if !a.again {
@@ -250,7 +258,10 @@ func (x *exchange) run() (*http.Response, error) {
 	}
 }
 
-var errNoPatience = errors.New("no time is left for another attempt")
+var (
+	errNoPatience = errors.New("no time is left for another attempt")
+	errHeldBack   = errors.New("the request was not sent, because the service is overloaded and refuses most like it")
+)
 
 // renew starts the patience again, once. An attempt that a proxy cuts off
 // may have taken all of it, and its request may still be running.

@@ -76,12 +76,21 @@ func (r *rig) ran(body string) int {
 
 // newRig starts a rig in which next gives the fault of each attempt, counted from 0.
 func newRig(t *testing.T, patience time.Duration, next func(attempt int) fault) *rig {
+	return newRigOver(t, (*httptest.Server).Start, patience, next)
+}
+
+func startHTTP2(s *httptest.Server) {
+	s.EnableHTTP2 = true
+	s.StartTLS()
+}
+
+func newRigOver(t *testing.T, start func(*httptest.Server), patience time.Duration, next func(attempt int) fault) *rig {
 	r := &rig{runs: map[string]int{}}
 	module := placewell.Define("app", func(context.Context) (*rig, error) { return r, nil },
 		placewell.Route("/", (*rig).Serve), placewell.Route("/hurried", (*rig).Serve, placewell.Timeout(time.Second)))
 	gateway, _ := url.Parse(placewelltest.Start(t, placewelltest.Together, placewelltest.Config{Modules: []placewell.Module{module}}).URL)
 	proxy := httputil.NewSingleHostReverseProxy(gateway)
-	network := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+	network := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		switch next(int(r.attempts.Add(1)) - 1) {
 		case none:
 			proxy.ServeHTTP(w, request)
@@ -100,6 +109,7 @@ func newRig(t *testing.T, patience time.Duration, next func(attempt int) fault) 
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}
 	}))
+	start(network)
 	t.Cleanup(network.Close)
 	r.url, r.client = network.URL, &http.Client{Transport: &client.Transport{Base: network.Client().Transport, Patience: patience}}
 	return r
@@ -131,7 +141,13 @@ func (r *rig) post(path, body string) (status int, answer string, err error) {
 
 func TestEachRequestRunsOnceAndIsAnswered(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 0, func(attempt int) fault {
+	t.Run("over HTTP/1", func(t *testing.T) { sendThroughFaults(t, (*httptest.Server).Start) })
+	t.Run("over one HTTP/2 connection", func(t *testing.T) { sendThroughFaults(t, startHTTP2) })
+}
+
+func sendThroughFaults(t *testing.T, start func(*httptest.Server)) {
+	t.Parallel()
+	r := newRigOver(t, start, 0, func(attempt int) fault {
 		if random := rand.New(rand.NewPCG(1, uint64(attempt))); random.IntN(3) == 0 {
 			return fault(random.IntN(int(faults)))
 		}
