@@ -71,7 +71,7 @@ func (s *Scope) Commit(ctx context.Context, by kv.Writer, succeeded bool) error 
 		s.Prepare(by)
 	}
 	d, failure := s.Decision(succeeded)
-	if d.Writer = by; len(d.Deferred) > 0 {
+	if d.Writer = by; succeeded && failure == nil && d.NeedsFinish(s.store.Store) {
 		switch committed, err := s.finish(ctx, &d); {
 		case committed:
 			return nil

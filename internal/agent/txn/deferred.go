@@ -155,13 +155,13 @@ func (b *branch) release(chosen func(*deferredWrite) bool) {
 }
 
 // releaseForCommit starts the deferred writes of the first branch that cannot go with its commit.
-// Only this process learns that another's Put has found a record, so it has a say in that. Reads are checked only once every write is in place. And a staged commit keeps its locks longer, which a key with a queue cannot afford.
+// Only this process learns that another's Put has found a record, so it has a say in that. Reads are checked only once every write is in place, unless one shard has them all. And a staged commit keeps its locks longer, which a key with a queue cannot afford.
 func (b *branch) releaseForCommit() {
 	if len(b.deferred) == 0 {
 		return
 	}
 	stages := slices.ContainsFunc(b.deferred, func(w deferredWrite) bool { return b.isAway(w.Key) })
-	all := stages && b.waited || slices.ContainsFunc(b.keys, func(k usedKey) bool { return k.read })
+	all := stages && b.waited || slices.ContainsFunc(b.keys, func(k usedKey) bool { return k.read && (stages || b.isAway(k.Key)) })
 	b.release(func(w *deferredWrite) bool {
 		k := &b.keys[b.use(w.Key)]
 		return all || k.locked || k.last != nil || w.IsPut() && w.scope.departed && !b.tables.ExpectsNew(w.Key)

@@ -201,3 +201,15 @@ func TestADeferredPutIsMadeAgainIfItFindsARecord(t *testing.T) {
 		}
 	})
 }
+
+func TestACommitThatCarriesWritesStillChecksItsReads(t *testing.T) {
+	inCalmLayouts(t, func(t *testing.T, p *placewelltest.Program) {
+		read := func(ctx context.Context) error { _, _, err := accounts.Get(ctx, "a"); return err }
+		spoil := func(ctx context.Context) error { return add(state.Outside(ctx), "a", 1) }
+		for i, key := range []string{"", "key"} {
+			wantTold(t, post(t, p.URL+pathOf(handlerOf(inTurn(read, in(far, giving("a", 1)), spoil))), key), "aborted 409")
+			wantSpace(p.Context(), t, "a", int64(i))
+			wantTold(t, post(t, p.URL+pathOf(handlerOf(inTurn(read, in(far, giving("a", 1))))), strings.ToUpper(key)), "done 200")
+		}
+	})
+}

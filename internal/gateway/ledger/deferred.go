@@ -15,7 +15,7 @@ var ErrWriteFailed = errors.New("the transaction wrote nothing, because a part o
 
 // commit is kv.Txn.Commit for a decision that may have deferred writes. It leaves the transaction pending after ErrWriteFailed.
 func (l *Ledger) commit(ctx context.Context, a *Attempt, d *kv.Decision) error {
-	if len(d.Deferred) > 0 {
+	if len(d.Deferred) > 0 || !a.answerPosted && d.NeedsFinish(l.store) {
 		finish := a.txn.Finish
 		if a.answerPosted {
 			finish = a.txn.Resume

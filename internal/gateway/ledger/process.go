@@ -85,7 +85,7 @@ func (o *overlap) parse(claim string) error {
 
 // postAnswer posts the write that Settle would make, and returns how many receipts that needs, or 0 if it has sent nothing.
 // It leaves to the gateway an answer that is not done or was streamed, and a redirect or a 304, which is stored with more of its request.
-// The gateway also decides a transaction whose reads must be checked.
+// The gateway also decides a transaction whose reads its commit cannot check.
 func (o *overlap) postAnswer(encoded []byte) (receipts int) {
 	var decision []byte
 	if o.txn.ID != 0 {
@@ -100,12 +100,15 @@ func (o *overlap) postAnswer(encoded []byte) (receipts int) {
 		return int(field.Flags(o.post(0, o.next(), nil, o.leader)))
 	}
 	d, err := parseDecision(o.store, decision)
-	if err != nil || answer.Outcome != relay.Done || len(d.Reads) > 0 {
+	if err != nil || answer.Outcome != relay.Done {
 		return 0
 	}
 	d.Version, d.Writes = o.version, []kv.Write{o.next()}
-	if len(d.Deferred) > 0 {
+	if d.NeedsFinish(o.store) {
 		return o.postLegs(o.txn.Legs(o.store, &d))
+	}
+	if len(d.Reads) > 0 {
+		return 0
 	}
 	w, step := o.txn.Deciding(&d)
 	return int(field.Flags(o.post(0, w, &step, o.leader)))

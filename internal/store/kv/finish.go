@@ -13,7 +13,8 @@ import (
 
 // A transaction may defer a write that nobody waits for, and send it with its commit. It then waits for the store once.
 //
-// If all such writes lie on the deciding shard, one step makes them and commits. Otherwise that step stages the commit, which
+// If all such writes lie on the deciding shard, one step makes them and commits, and checks any reads too if those lie there.
+// Otherwise, and if there are no reads, that step stages the commit, which
 // names the writes that go beside it to the other shards. The transaction has committed as soon as all those steps have been
 // applied, although no shard knows it yet. The deciding shard then looks for each named write, and records the decision.
 //
@@ -75,11 +76,17 @@ func (t Txn) Legs(s Store, d *Decision) []Leg {
 		legs[at].Step.Riders = append(legs[at].Step.Riders, r)
 		last.Keys, last.Number = append(last.Keys, r.Key), last.Number+1
 	}
+	for _, r := range d.Reads {
+		if LikelyOwner(s, r.Key.Slot()) != home {
+			return nil
+		}
+		last.Riders = append(last.Riders, Rider{Kind: StepCheck, Number: r.Mark, Write: Write{Key: r.Key}})
+	}
 	size := 0
 	for i := range d.Writes {
 		size += len(d.Writes[i].Value)
 	}
-	if last.Number > 0 && size > maxStagedBytes || len(d.Reads) > 0 || d.Discard {
+	if last.Number > 0 && (size > maxStagedBytes || len(d.Reads) > 0) || len(last.Riders) > MaxRiders || d.Discard {
 		return nil
 	}
 	return append(legs, Leg{d.write(t.Key()), last})
@@ -110,10 +117,9 @@ func (t Txn) Finish(ctx context.Context, s Store, d *Decision) (committed bool, 
 		return true, nil, nil
 	}
 	writes := t.locksOf(d.Deferred)
-	for i := range legs {
-		for _, r := range legs[i].Step.Riders {
-			writes[slices.IndexFunc(writes, func(l Lock) bool { return l.Key == r.Key })].Fate = fates[i]
-		}
+	for i := range writes {
+		isItsWrite := func(r Rider) bool { return r.Key == writes[i].Key }
+		writes[i].Fate = fates[slices.IndexFunc(legs, func(l Leg) bool { return slices.ContainsFunc(l.Step.Riders, isItsWrite) })]
 	}
 	return t.resume(ctx, s, d, writes, slices.Contains(fates, Drop))
 }
@@ -229,6 +235,11 @@ func ApplyAtOnce(ctx context.Context, s Store, by Writer, deferred []Rider) (app
 	return applied, err
 }
 
+// NeedsFinish reports whether d has deferred writes, or reads that a Leg may be able to check.
+func (d *Decision) NeedsFinish(s Store) bool {
+	return len(d.Deferred) > 0 || len(d.Reads) > 0 && MayDefer(s)
+}
+
 // AllKeys returns the Keys of d, and those of its deferred writes.
 func (d *Decision) AllKeys() []Key {
 	keys := slices.Clip(d.Keys)
@@ -241,6 +252,9 @@ func (d *Decision) AllKeys() []Key {
 func (s *Step) validateDeferred() error {
 	for i := range s.Riders {
 		r := &s.Riders[i]
+		if r.Kind == StepCheck && s.Kind == StepFinish && s.Number == 0 {
+			continue
+		}
 		if !r.Deferrable() || slices.ContainsFunc(s.Riders[:i], func(other Rider) bool { return other.Key == r.Key }) {
 			return fmt.Errorf("%w: deferred writes are to different keys, and depend on no revision or have an amount above 0", ErrInvalid)
 		}

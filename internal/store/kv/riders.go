@@ -72,7 +72,7 @@ func (s *Step) validateRiders() error {
 	var step Step
 	for i := range s.Riders {
 		r := &s.Riders[i]
-		if !s.Kind.Rides() && !s.Defers() || !r.Kind.Rides() || i == MaxRiders || len(r.Value) > MaxRiderBytes {
+		if rides := s.Defers() || s.Kind.Rides() && r.Kind.Rides(); !rides || i == MaxRiders || len(r.Value) > MaxRiderBytes {
 			return fmt.Errorf("%w: only a write can have riders, which are at most %d small writes", ErrInvalid, MaxRiders)
 		}
 		step = r.Step(s.Txn)

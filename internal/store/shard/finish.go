@@ -55,12 +55,16 @@ func (b *Batch) bar(t kv.Txn, slot int) {
 	b.set(barKey(slot), row.encode())
 }
 
-// fits reports whether a deferred write can be made now, whatever becomes of the other open transactions.
+// fits reports whether a deferred write can be made now, whatever becomes of the other open transactions, or whether a read still holds.
 func (b *Batch) fits(t kv.Txn, r *kv.Rider) bool {
-	if slot := r.Key.Slot(); !b.serves(slot) || b.isBarred(t, slot) || b.full && !r.Delete {
+	switch slot := r.Key.Slot(); {
+	case !b.serves(slot):
 		return false
-	}
-	if r.Kind == kv.StepSwap {
+	case r.Kind == kv.StepCheck:
+		return b.readHolds(t, r.Key, r.Number)
+	case b.isBarred(t, slot), b.full && !r.Delete:
+		return false
+	case r.Kind == kv.StepSwap:
 		return !b.hasLocks(r.Key) && r.Matches(b.visible(b.stored(recordKey(r.Key)))) && (b.Reserved == nil || !b.Reserved(r.Key))
 	}
 	c := b.counter(recordKey(r.Key))
@@ -75,9 +79,12 @@ func (b *Batch) fits(t kv.Txn, r *kv.Rider) bool {
 func (b *Batch) allFit(step *kv.Step) bool {
 	size := 0
 	for i := range step.Riders {
-		size += len(b.row(recordKey(step.Riders[i].Key)))
-		if !b.fits(step.Txn, &step.Riders[i]) {
+		r := &step.Riders[i]
+		if !b.fits(step.Txn, r) {
 			return false
+		}
+		if r.Kind == kv.StepSwap {
+			size += len(b.row(recordKey(r.Key)))
 		}
 	}
 	return size <= kv.MaxValue
@@ -87,9 +94,11 @@ func (b *Batch) allFit(step *kv.Step) bool {
 func (b *Batch) makeDeferred(t kv.Txn, deferred []kv.Rider) {
 	for i := range deferred {
 		r := &deferred[i]
-		if step := r.Step(t); t.ID == 0 && r.Kind == kv.StepSwap {
+		switch step := r.Step(t); {
+		case r.Kind == kv.StepCheck:
+		case r.Kind == kv.StepSwap && t.ID == 0:
 			b.write(&kv.Request{Write: r.Write}, nil)
-		} else {
+		default:
 			b.lockAndWrite(&kv.Request{Write: r.Write, Step: &step})
 		}
 	}

@@ -107,12 +107,20 @@ func (v *View) readStep(k kv.Key, step *kv.Step) (answer kv.Answer) {
 		answer.Record = v.locksInQueues(k.Space, step.Keys)
 	case step.Kind == kv.StepLocks:
 		answer.Value = kv.AppendLocks(nil, v.locksOn(k))
-	case k.IsCounter() && !v.stillShort(t, k, step.Number), !k.IsCounter() && !v.stillHolds(t, k, step.Number):
+	case !v.readHolds(t, k, step.Number):
 		answer.Status = kv.Lost
 	case step.Number == 0:
 		answer.Value = v.absenceProof(k)
 	}
 	return answer
+}
+
+// readHolds checks a kv.Read of t.
+func (v *View) readHolds(t kv.Txn, k kv.Key, mark uint64) bool {
+	if k.IsCounter() {
+		return v.stillShort(t, k, mark)
+	}
+	return v.stillHolds(t, k, mark)
 }
 
 // step answers a step that may change something, once its slot, version and holder have passed.

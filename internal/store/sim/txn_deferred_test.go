@@ -21,10 +21,10 @@ import (
 func (h *txnHistory) drawDeferring(random *rand.Rand, among []int) (actions []action) {
 	for _, i := range random.Perm(len(among))[:min(len(among), 2+random.IntN(2))] {
 		a := h.draw(random, among[i:i+1])
-		if a.verb == "get" {
+		if a.verb == "get" && random.IntN(2) == 0 {
 			a.verb = "put"
 		}
-		a.deferred = a.verb != "update" && random.IntN(6) > 0
+		a.deferred = a.verb != "update" && a.verb != "get" && random.IntN(6) > 0
 		actions = append(actions, a)
 	}
 	return actions
@@ -58,7 +58,7 @@ func postLegs(ctx context.Context, s kv.Store, legs []kv.Leg, luck uint64) (rece
 
 // finish is Commit for a decision with deferred writes, as a process makes it, or a process and its gateway.
 func finish(ctx context.Context, s kv.Store, t kv.Txn, d kv.Decision, luck uint64) error {
-	if len(d.Deferred) == 0 {
+	if len(d.Deferred) == 0 && (luck == 0 || len(d.Reads) == 0) {
 		return t.Commit(ctx, s, d)
 	}
 	try := t.Finish
@@ -103,7 +103,7 @@ func TestDeferredWritesInAnyOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		commits := 0
 		for seed := range *schedules {
-			s := newSchedule(t, seed)
+			s := newScheduleOn(t, seed, []int{3, 3, 2, 1}[seed/16%4])
 			s.defers, s.locates = true, seed%16 >= 2
 			commits += s.run(&txnHistory{name: fmt.Sprint(seed)})
 			if t.Failed() {
@@ -126,7 +126,8 @@ func TestDeferredWriteMutants(t *testing.T) {
 		"a deferred write passes an intent":   {"shard/finish.go", "!b.hasLocks(r.Key) && ", ""},
 		"a deferred insert replaces a record": {"shard/finish.go", "r.Matches(b.visible(b.stored(recordKey(r.Key)))) && ", ""},
 		"a deferred take needs no stock":      {"shard/finish.go", "int64(r.Number) <= room", "room >= 0"},
-		"a deferred write lands elsewhere":    {"shard/finish.go", "!b.serves(slot) || ", ""},
+		"a deferred write lands elsewhere":    {"shard/finish.go", "case !b.serves(slot):", "case false:"},
+		"a commit's reads always hold":        {"shard/finish.go", "b.readHolds(t, r.Key, r.Number)", "true"},
 		"a staged commit can be aborted":      {"shard/decision.go", "case staged:\n\t\treturn kv.Blocked\n", ""},
 		"the last write decides for all":      {"kv/finish.go", "verdict.Fate != Drop && found[i] != Apply", "true"},
 		"a write in doubt counts as made":     {"kv/finish.go", " && !slices.Contains(fates, Unheard)", ""},

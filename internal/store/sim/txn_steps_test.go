@@ -229,9 +229,11 @@ func (a *actor) hunt() (seen int) {
 	return seen
 }
 
-func newSchedule(t *testing.T, seed int) *schedule {
+func newSchedule(t *testing.T, seed int) *schedule { return newScheduleOn(t, seed, 3) }
+
+func newScheduleOn(t *testing.T, seed, shards int) *schedule {
 	s := &schedule{T: t, random: rand.New(rand.NewPCG(uint64(seed), 2)), faulty: seed%2 == 1}
-	s.shards = &kv.Map{Epoch: 1, Shards: [][]string{{"a:1"}, {"b:1"}, {"c:1"}}}
+	s.shards = &kv.Map{Epoch: 1, Shards: [][]string{{"a:1"}, {"b:1"}, {"c:1"}}[:shards]}
 	for index := range s.shards.Shards {
 		s.rows = append(s.rows, &rows{values: map[string][]byte{}, turns: &s.turns})
 		s.batch(index, func(b *shard.Batch) {
