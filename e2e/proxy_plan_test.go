@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"net/http"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -17,22 +16,26 @@ import (
 
 var greetingsDone = regexp.MustCompile(`(?m)^placewell_requests_total\{.*/greet.*`)
 
-// The clients never retry.
-func TestHAProxyIsKeptToThePlan(t *testing.T) {
-	t.Parallel()
-	program := needProgram(t, "haproxy")
-	c := start(t, local.Options{Machines: 3})
+// followedHAProxy starts HAProxy and `placewell haproxy`, and returns the proxy's URL, at which the first gateway serves meanwhile.
+func followedHAProxy(t *testing.T, c cluster) string {
 	path, address := configure(t, "haproxy.cfg", slices.Repeat(c.Gateways()[:1], 3))
-	socket := filepath.Join(must.Get(os.MkdirTemp("", "ha")), "master") // a socket's path must be short
-	t.Cleanup(func() { os.RemoveAll(filepath.Dir(socket)) })
-	master := exec.Command(program, "-W", "-db", "-n", "200", "-S", socket, "-f", path)
+	socket := filepath.Join(shortDir(t), "master")
+	master := exec.Command(needProgram(t, "haproxy"), "-W", "-db", "-n", "200", "-S", socket, "-f", path)
 	background(t, master)
 	t.Cleanup(func() { _ = syscall.Kill(-master.Process.Pid, syscall.SIGKILL) }) // its workers too
 	must.Eventually(t, "HAProxy listens", func() bool { return listening(address) })
-	viewer, url := operator{t, t.TempDir(), filepath.Join(c.Dir, "viewer.json")}, "http://"+address
-	contains(t, viewer.fails("haproxy", must.Get(filepath.Abs("../deploy/nginx.conf"))), "start from deploy/haproxy.cfg")
-	finish := load(t, &http.Client{Transport: new(http.Transport)}, always(url))
+	viewer := operator{t, t.TempDir(), filepath.Join(c.Dir, "viewer.json")}
 	background(t, viewer.command(t.Context(), "haproxy", path, "--socket", socket))
+	return "http://" + address
+}
+
+// The clients never retry.
+func TestHAProxyIsKeptToThePlan(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Machines: 3})
+	contains(t, c.fails("haproxy", must.Get(filepath.Abs("../deploy/nginx.conf"))), "start from deploy/haproxy.cfg")
+	url := followedHAProxy(t, c)
+	finish := load(t, &http.Client{Transport: new(http.Transport)}, always(url))
 
 	machines := slices.Clone(c.Machines)
 	counts := func() (each []string) {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"math"
 	"os"
 	"os/exec"
@@ -133,8 +134,14 @@ var machinesNeeded = regexp.MustCompile(`(?m)^placewell_machines_needed (\d+)$`)
 // needed returns 0 if no manager has the metric.
 func (a *autoscaler) needed() (machines int) {
 	for _, m := range a.cluster.Managers {
-		if found := machinesNeeded.FindStringSubmatch(send("http://" + m.Metrics + "/metrics").body); found != nil {
-			machines = must.Get(strconv.Atoi(found[1]))
+		response, err := client.Get("http://" + m.Metrics + "/metrics")
+		if err != nil {
+			continue
+		}
+		page, _ := io.ReadAll(response.Body) // A page that breaks off may lack the metric.
+		response.Body.Close()
+		if found := machinesNeeded.FindSubmatch(page); found != nil {
+			machines = must.Get(strconv.Atoi(string(found[1])))
 		}
 	}
 	return machines

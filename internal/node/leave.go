@@ -92,18 +92,28 @@ func (n *node) awaitMove() {
 	busy := func(v control.VersionStatus) bool {
 		return slices.ContainsFunc(v.Processes, func(p control.ProcessStatus) bool { return len(p.Running)+len(p.Busy) > 0 })
 	}
-	var told sync.Once
-	for began := time.Now(); slices.ContainsFunc(n.supervisor.Status(), busy); time.Sleep(pollEvery) {
+	awaitMove(func() (moved bool, orders control.Orders, leased bool) {
+		moved, leased = !slices.ContainsFunc(n.supervisor.Status(), busy), n.lease.Live()
 		n.mu.Lock()
-		stranded, succeeded := n.orders.Stranded, n.orders.Succeeded
-		n.mu.Unlock()
-		if succeeded {
+		defer n.mu.Unlock()
+		return moved, n.orders, leased
+	})
+}
+
+func awaitMove(look func() (moved bool, _ control.Orders, leased bool)) {
+	var told sync.Once
+	for began := time.Now(); ; time.Sleep(pollEvery) {
+		moved, orders, leased := look()
+		if moved {
+			return
+		}
+		if orders.Succeeded {
 			began = time.Now()
 			told.Do(func() { slog.Info("waiting for modules to open on other machines") })
 		}
 		// While the lease lasts, a missing leader is likely to be only an election.
-		if stranded || !n.lease.Live() || time.Since(began) > moveTimeout {
-			slog.Warn("closing the port while modules still run here", "other_machines", !stranded, "leased", n.lease.Live())
+		if orders.Stranded || !leased || time.Since(began) > moveTimeout {
+			slog.Warn("closing the port while modules still run here", "other_machines", !orders.Stranded, "leased", leased)
 			return
 		}
 	}

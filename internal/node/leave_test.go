@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/placewell/placewell/internal/cluster/control"
 )
 
 func TestALeavingNodeWaitsAsLongAsTheRoutesAllow(t *testing.T) {
@@ -35,6 +37,25 @@ func TestALeavingNodeWaitsAsLongAsTheRoutesAllow(t *testing.T) {
 			clean := finishRequests(shutdown, unfinished, func() time.Duration { return timeout })
 			if waited := time.Since(began); clean != c.clean || waited != c.waits {
 				t.Errorf("%s: clean is %v after %v, want %v after %v", name, clean, waited, c.clean, c.waits)
+			}
+		})
+	}
+}
+
+func TestALeavingNodeWaitsForAsLongAsItsSuccessorsOpen(t *testing.T) {
+	const never = 1000 * time.Hour
+	for name, c := range map[string]struct{ opening, moved, waits time.Duration }{
+		"a module that takes an hour to open": {time.Hour, time.Hour + time.Second, time.Hour + time.Second},
+		"a module with no room elsewhere":     {0, never, moveTimeout},
+		"a successor that goes away":          {time.Hour, never, time.Hour + moveTimeout},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			awaitMove(func() (bool, control.Orders, bool) {
+				return time.Since(began) >= c.moved, control.Orders{Succeeded: time.Since(began) < c.opening}, true
+			})
+			if waited := time.Since(began); (waited - c.waits).Abs() > pollEvery {
+				t.Errorf("with %s, it waited %v", name, waited)
 			}
 		})
 	}
