@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"net/netip"
 	"net/url"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -188,6 +189,27 @@ func TestAPromptRefusalIsResentToAnotherGateway(t *testing.T) {
 	r.follow(plan)
 	if got := r.tally("/a", 50); got["well"] != 50 || refusals.Load() != 50 {
 		t.Errorf("after %d refusals, the answers came from %v", refusals.Load(), got)
+	}
+}
+
+// The file's bound on the rate is lowered, so that a few requests make the proxy busy.
+func TestABusyProxyResendsOnceAGatewayHasRefused(t *testing.T) {
+	t.Parallel()
+	var refusing atomic.Bool
+	r, plan := start(t), &admin.Gateways{Routes: []string{"/a"}}
+	text := string(must.Get(os.ReadFile(r.File)))
+	must.Pass(t, os.WriteFile(r.File, []byte(strings.Replace(text, "be_sess_rate gt 1000", "be_sess_rate ge 0", 1)), 0o600))
+	plan.List = []admin.Gateway{machine(t, "well", 1, nil), machine(t, "chosen", 1, func(w http.ResponseWriter, _ *http.Request) {
+		if refusing.Load() {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+	})}
+	plan.List[0].Weights[0] = 0
+	r.follow(plan)
+	r.tally("/a", 10)
+	refusing.Store(true)
+	if first, rest := r.servedBy("/a"), r.tally("/a", 50); first != "chosen" || rest["well"] != 50 {
+		t.Errorf("the first answer came from %s, and the rest from %v", first, rest)
 	}
 }
 
