@@ -26,7 +26,9 @@ type mirrorWatch struct {
 // tryOnCopies adds the copies' verdict to the facts about a version that is starting, and returns the orders for them.
 func (c *rolloutRunner) tryOnCopies(state *rollout.State, next *placer, machines int, facts *rollout.Facts) *control.Mirror {
 	active, old := state.Active(), c.releaseOf(state.Serving.Version)
-	if active.Phase != rollout.Starting || active.Version != next.release.Version || active.Rollback || state.Restored || old == nil {
+	// A build that starts again for a new secret has served, and may rightly answer otherwise.
+	served := active.Rollback || active.Again || state.Restored
+	if active.Phase != rollout.Starting || active.Version != next.release.Version || served || old == nil {
 		return nil
 	}
 	placement := next.placement.Load()

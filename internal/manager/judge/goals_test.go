@@ -57,6 +57,13 @@ func TestNineInTenSubtlyBadBuildsAreUndoneWithinAMinute(t *testing.T) {
 	}
 }
 
+func TestASpellOfCongestionDoesNotHideAFewFailures(t *testing.T) {
+	verdicts(t, []size{{3, 2000}}, func(w *world) {
+		w.failing(0, never, 0.003)
+		w.during(0, 6, func(e *effect) { e.queued = 0.04 })
+	}, undone(59, "5xx"))
+}
+
 // missing has a share of the busy route's requests miss a cache, at a cost in time and CPU.
 func missing(share func(at float64) float64) func(*world) {
 	return build(func(e *effect) { e.misses, e.missDelay, e.missWork = share(e.at), 0.06, 3 }, busy)

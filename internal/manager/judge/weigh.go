@@ -67,7 +67,7 @@ func (s series) pool(points timeline[point]) (p pooled) {
 // weigh decides whether a series is worse than usual and, if so, whether that is the version's doing.
 func (c *comparison) weigh(s series) finding {
 	worse, whole := s.worse(), s.pool(s.points)
-	unsure := worse == nil && s.sign == lost && whole.sum >= 2 && s.above(whole.sample, whole.allowed) < possible
+	unsure := worse == nil && s.sign == lost && whole.sum >= 2 && s.above(whole.sample, whole.limit) < possible
 	switch {
 	case unsure:
 		worse = s.points
@@ -77,7 +77,9 @@ func (c *comparison) weigh(s series) finding {
 	f, p := c.attribute(s, worse), s.pool(worse)
 	// Such small trouble is common. If it cannot be blamed on the version, the verdict states it, and nobody has to look into it.
 	if f.weight != proven && s.sign == lost && (unsure || p.mean() < 4*p.limit/3+slight) {
-		f.weight, f.open, f.late = remarked, f.weight == suspected && !f.late && s.chanceOver(s.points) < 1, false
+		calm := c.calm(s.points)
+		undecided := s.chanceOver(calm) < 1 || len(calm) < len(s.points) && c.now.Sub(c.began) < lasting
+		f.weight, f.open, f.late = remarked, f.weight == suspected && !f.late && undecided, false
 	}
 	return f
 }
@@ -111,8 +113,6 @@ func (c *comparison) attribute(s series, worse timeline[point]) finding {
 			return f
 		}
 	}
-	// A fault that can explain nearly anything would hide what the time without it shows.
-	calm := slices.DeleteFunc(slices.Clone(worse), func(p timed[point]) bool { return c.conditionsAt(p.slot).faults > 0 })
 	switch {
 	case s.sign == slow && s.trend(worse).shrinks():
 		// A fall may end on a plateau, so it is watched until the slowness has gone, or until time is up.
@@ -120,11 +120,19 @@ func (c *comparison) attribute(s series, worse timeline[point]) finding {
 		if s.trend(worse).reaches(0) || !c.patient(c.now) && s.warming(worse) {
 			f.weight, f.text = remarked, f.text+" as it warms up"
 		}
-	case s.proves(worse, c.decided) || s.proves(calm, c.decided):
+	case s.proves(worse, c.decided) || s.proves(c.calm(worse), c.decided):
 		start := s.pool(worse.between(c.first, c.first+slotsIn(opening)+1))
 		f.weight, f.early = proven, start.n >= leastEvents && s.above(start.sample, start.limit) < unlikely/10 && s.pool(worse[:1]).mean() > p.mean()/2
 	}
 	return f
+}
+
+// calm leaves out the times of faults and congestion. Those can explain nearly anything, and would hide what the rest shows.
+func (c *comparison) calm(points timeline[point]) timeline[point] {
+	return slices.DeleteFunc(slices.Clone(points), func(p timed[point]) bool {
+		now := c.conditionsAt(p.slot)
+		return now.faults > 0 || now.congested
+	})
 }
 
 // worse returns the longest end of the series that is worse than usual, or nil.
