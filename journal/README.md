@@ -11,6 +11,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [check-older-managers](check-older-managers.md) | What managers with an older log can and cannot destroy |
 | [correctness-costs](correctness-costs.md) | What those fixes cost in time |
 | **The whole** | |
+| [short-manual](short-manual.md) | How the manual lost a third of its words while it gained seven features' pages |
 | [details](details) | Rare cases, exact thresholds and single runs that the manual no longer lists |
 | [baseline](baseline.md) | The first commit at which the whole path ran, and its figures |
 | [speed](speed.md) | Closing the gap to other frameworks, and the experiments that lost |
