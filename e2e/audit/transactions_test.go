@@ -133,7 +133,7 @@ func (b *banking) judge() {
 			replays.Go(func() error { h.Txns[i].Replay = new(b.clients.Send(t.Order)); return nil })
 		}
 		for _, op := range t.Ops {
-			if _, known := h.Counters[op.Key]; !known && (op.Kind == bank.Take || op.Kind == bank.Give) {
+			if _, known := h.Counters[op.Key]; !known && (op.Kind == bank.Take || op.Kind == bank.Hold || op.Kind == bank.Give) {
 				h.Counters[op.Key] = b.look(op, bank.Bounds).Most
 			}
 			if _, known := h.Balances[op.Key]; !known && op.Kind == bank.Add {

@@ -21,6 +21,7 @@ const (
 	Balance = "balance" // Get of an account
 	Add     = "add"     // Update of an account, which is deleted at 0
 	Take    = "take"
+	Hold    = "hold" // TakeOrAbort, whose shortage shows only at the commit
 	Give    = "give"
 	Bounds  = "bounds"
 )

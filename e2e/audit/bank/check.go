@@ -95,7 +95,7 @@ func netOf(ops []Op, key string) (net int64) {
 		case op.Key != key:
 		case op.Kind == Give:
 			net += op.Amount
-		case op.Kind == Take:
+		case op.Kind == Take, op.Kind == Hold:
 			net -= op.Amount
 		}
 	}

@@ -99,7 +99,11 @@ func (c *Clients) draw() []Order {
 	add := func(kind, key string, amount int64) { o.Ops = append(o.Ops, Op{kind, key, amount, random.IntN(3)}) }
 	o.Linger = time.Duration(random.IntN(3)) * 15 * time.Millisecond
 	receipt, amount := fmt.Sprint("receipt-", id), 1+random.Int64N(3)
-	switch percent := random.IntN(100); {
+	switch percent := random.IntN(115); {
+	case percent >= 100: // The last two go with the commit, and often to other shards.
+		add(Insert, receipt, 0)
+		add(Give, "late-"+key(8), amount)
+		add(pick(Give, Hold, Hold), "late-"+key(8), 2)
 	case percent < 15: // Each of two writes what the other has read.
 		add(Read, key(10), 0)
 		add(Append, key(10), 0)
@@ -125,10 +129,6 @@ func (c *Clients) draw() []Order {
 		o.Decline = random.IntN(2) == 0
 		add(Give, key(2), amount)
 		add(Insert, receipt, 0)
-		if o.ID%2 == 0 { // These go with the commit, and often to other shards.
-			add(Give, "late-"+key(8), 1)
-			add(Give, "late-"+key(8), 2)
-		}
 	default:
 		add(Take, key(2), amount)
 		add(pick(Take, Give), key(2), 1)

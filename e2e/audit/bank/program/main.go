@@ -81,6 +81,8 @@ func (m *module) run(ctx context.Context, s step) (r bank.Result, err error) {
 		if errors.Is(err, state.ErrNotEnough) {
 			return bank.Result{Short: true}, nil
 		}
+	case bank.Hold:
+		err = stock.TakeOrAbort(ctx, key, s.Op.Amount)
 	case bank.Give:
 		err = stock.Give(ctx, key, s.Op.Amount)
 	case bank.Bounds:
