@@ -34,7 +34,8 @@ func (s *Supervisor) newBudget() *budget.Budget {
 		seen := s.config.Queueing()
 		return budget.Sample{
 			Requests: seen.Requests, Queued: seen.Queued, Held: seen.Waiting > 0, Called: s.called.Swap(false),
-			Idle: ticks.IdleSince(ticksBefore), Own: own - ownBefore, Fleet: s.fleetSize(), Starting: s.startsAny(),
+			Idle: ticks.IdleSince(ticksBefore), Stolen: ticks.StolenSince(ticksBefore), Own: own - ownBefore,
+			Fleet: s.fleetSize(), Starting: s.startsAny(),
 		}
 	})
 }

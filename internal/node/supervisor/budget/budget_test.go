@@ -96,8 +96,21 @@ func TestAStartGetsMoreAndTheIdleClassMoreStillUntilRequestsQueue(t *testing.T) 
 		expect(t, "in the idle class", m.work(1, time.Minute), 0.12)
 		m.queued *= 3
 		m.work(1, time.Second)
-		expect(t, "while requests queue", m.work(1, 10*time.Second), 0)
+		expect(t, "while requests queue", m.work(1, 10*time.Second), 0.08)
+		m.held = true
+		m.work(1, 2*time.Second)
+		expect(t, "in an overload", m.work(1, 10*time.Second), 0)
 	})
+}
+
+func TestAMachineThatItsHypervisorStallsIsOverloadedOnlyIfItIsFull(t *testing.T) {
+	for idle, want := range map[float64]bool{0.23: false, 0.05: true} {
+		p := policy{cores: 2, hostCores: 2, usualSpare: 1}
+		p.observe(Sample{Requests: 100, Queued: time.Minute, Idle: idle, Stolen: 0.57}, time.Minute, 0)
+		if got := p.overloadedFor > 0; got != want {
+			t.Errorf("with %v of it idle, overloaded is %v", idle, got)
+		}
+	}
 }
 
 func TestWorkGivesWayToAQueueUntilThatIsUsual(t *testing.T) {

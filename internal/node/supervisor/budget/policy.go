@@ -34,8 +34,9 @@ const (
 
 	// A machine is overloaded while it has under overloadedSpare to spare, and either its gateway
 	// mostly holds requests back or they queue for longQueue. That verdict stands for overloadHold.
-	overloadedSpare         = 0.4
-	longQueue, overloadHold = 250 * time.Millisecond, 3 * time.Second
+	// A hypervisor's stalls make queues on a machine that is far from full. So stolen time counts as spare, as long as stalledSpare is left.
+	overloadedSpare, stalledSpare = 0.4, 0.15
+	longQueue, overloadHold       = 250 * time.Millisecond, 3 * time.Second
 	// A machine has nothing to protect once it has had no request and no call for quietTime.
 	quietTime = 5 * time.Second
 )
@@ -49,8 +50,8 @@ type Sample struct {
 	Held, Called bool
 	// Starting is set if a version is being fetched or started beside another.
 	Starting bool
-	// Idle is the part of the host's cores that nobody used.
-	Idle float64
+	// Idle is the part of the host's cores that nobody used, and Stolen the part that a hypervisor withheld.
+	Idle, Stolen float64
 	// Own is the CPU that the node and its processes used, background work included.
 	Own time.Duration
 	// Fleet is the number of machines, or 0 if that is not known.
@@ -70,6 +71,8 @@ type policy struct {
 	working, serving, busy float64
 	// held is the recent part of the time in which the gateway held requests back.
 	held float64
+	// stolen is the recent mean of Sample.Stolen.
+	stolen float64
 	// usualSpare is the usual result of spare. It does not rise while background work goes on.
 	usualSpare float64
 	// quietFor and overloadedFor are how long the machine has been quiet, and will count as overloaded.
@@ -101,6 +104,7 @@ func (p *policy) observe(s Sample, elapsed, spent time.Duration) {
 		held = 1
 	}
 	follow(&p.held, held, recentTime)
+	follow(&p.stolen, s.Stolen, recentTime)
 	if p.spare() < p.usualSpare || p.working < p.owned()*leastShare/4 {
 		follow(&p.usualSpare, p.spare(), spareTime)
 	}
@@ -111,7 +115,9 @@ func (p *policy) observe(s Sample, elapsed, spent time.Duration) {
 	}
 	p.overloadedFor = max(p.overloadedFor-elapsed, 0)
 	// With no requests the recent queueing is the usual one, which takes minutes to fade.
-	if recent, _ := p.queued(); p.quietFor < quietTime && p.spare() < overloadedSpare && (p.held > 0.5 || recent > longQueue.Seconds()) {
+	recent, _ := p.queued()
+	full := p.spare()+p.stolen < overloadedSpare || p.spare() < stalledSpare
+	if queues := p.held > 0.5 || recent > longQueue.Seconds(); p.quietFor < quietTime && full && queues {
 		p.overloadedFor = overloadHold
 	}
 }
@@ -155,6 +161,10 @@ func (p *policy) share(urgent bool) float64 {
 		factor = startingFactor
 	}
 	share := calm * max(factor*spareShare*p.spare()+freed, factor*leastShare)
+	// Queues come and go for many reasons, and the whole fleet waits for a start. Only an overload stops one.
+	if p.starting && p.overloadedFor == 0 {
+		share = max(share, factor*leastShare)
+	}
 	// Where most of the CPU is idle, queueing has some other cause, which the new version may cure.
 	share = max(share, (p.spare()-mostlyIdle)/(1-mostlyIdle))
 	if urgent {
