@@ -7,6 +7,7 @@ import (
 	"math"
 	"reflect"
 	"slices"
+	"strings"
 	"unsafe"
 
 	"github.com/fxamacker/cbor/v2"
@@ -61,8 +62,7 @@ func (d *decoder) part(p *part, v reflect.Value, fixed bool) error {
 
 func (d *decoder) byKind(p *part, v reflect.Value, fixed bool) (err error) {
 	switch {
-	case p.isScalar:
-		err = d.scalar(v)
+	case p.isScalar && d.scalar(v.Kind(), v.Addr().UnsafePointer()):
 	case p.kind == reflect.Invalid:
 		d.data, err = decoding.UnmarshalFirst(d.data, v.Addr().Interface())
 	case d.data[0] == cborNull:
@@ -91,27 +91,34 @@ func (p *part) blame(err error) error {
 	return fmt.Errorf("the field %s: %w", p.path, err)
 }
 
-// scalar reads the commonest values itself, since a call of the library for each field doubles the time of a Get.
-func (d *decoder) scalar(v reflect.Value) (err error) {
+// scalar reads the commonest values itself, and reports whether it has. A call of the library for each field doubles the time of a Get.
+// The value at to has the given kind, and no marshalling methods.
+func (d *decoder) scalar(kind reflect.Kind, to unsafe.Pointer) bool {
 	first := d.data[0]
-	n, rest, ok := readHead(d.data, first&cborMajor)
-	switch major := first & cborMajor; {
-	case ok && major == cborText && v.Kind() == reflect.String && n <= uint64(len(rest)):
-		if d.data = rest[n:]; d.shares {
-			v.SetString(unsafe.String(unsafe.SliceData(rest), n))
-		} else {
-			v.SetString(string(rest[:n]))
+	major := first & cborMajor
+	n, rest, ok := readHead(d.data, major)
+	switch {
+	case !ok:
+		return false
+	case kind == reflect.String && major == cborText && n <= uint64(len(rest)):
+		text := unsafe.String(unsafe.SliceData(rest), n)
+		if !d.shares {
+			text = strings.Clone(text)
 		}
-	case ok && major == cborUint && v.CanInt() && n <= math.MaxInt64 && !v.OverflowInt(int64(n)):
-		v.SetInt(int64(n))
-		d.data = rest
-	case v.Kind() == reflect.Bool && (first == cborTrue || first == cborFalse):
-		v.SetBool(first == cborTrue)
-		d.data = d.data[1:]
+		*(*string)(to), rest = text, rest[n:]
+	case kind == reflect.Int && major == cborUint && n <= math.MaxInt:
+		*(*int)(to) = int(n)
+	case kind == reflect.Int64 && major == cborUint && n <= math.MaxInt64, kind == reflect.Uint64 && major == cborUint:
+		*(*uint64)(to) = n
+	case kind == reflect.Int32 && major == cborUint && n <= math.MaxInt32:
+		*(*int32)(to) = int32(n)
+	case kind == reflect.Bool && (first == cborTrue || first == cborFalse):
+		*(*bool)(to) = first == cborTrue
 	default:
-		d.data, err = decoding.UnmarshalFirst(d.data, v.Addr().Interface())
+		return false
 	}
-	return err
+	d.data = rest
+	return true
 }
 
 func (d *decoder) float(v reflect.Value) error {
@@ -170,9 +177,12 @@ func (d *decoder) structure(p *part, v reflect.Value, fixed bool) error {
 		return p.blame(err)
 	}
 	var unknown []entry
-	carrier, expected := p.carrier, p.inOrder
+	carrier, expected, base := p.carrier, p.inOrder, v.Addr().UnsafePointer()
 	for range n {
 		if m := d.nextMember(&expected); m != nil {
+			if d.scalar(m.scalar, unsafe.Add(base, m.offset)) {
+				continue
+			}
 			if err := d.part(m.part, v.FieldByIndex(m.index), fixed); err != nil {
 				return err
 			}

@@ -52,6 +52,9 @@ type member struct {
 	name  string
 	index []int
 	*part
+	// scalar is the kind of a part that isScalar, and offset is where it lies in the struct.
+	scalar reflect.Kind
+	offset uintptr
 }
 
 // A partWriter builds the parts of a type that a shapeWriter has accepted, and describes its fields.
@@ -130,7 +133,13 @@ func (w *partWriter) members(p *part) {
 	slices.SortFunc(fields, byName)
 	p.members, p.rest, p.carrier = map[string]member{}, restIn(p.typ), carrierOf(p.typ)
 	for _, f := range fields {
-		m := member{f.name, f.index, w.field(f.typ, schema.Path(p.path, f.name))}
+		m := member{name: f.name, index: f.index, part: w.field(f.typ, schema.Path(p.path, f.name))}
+		if m.isScalar {
+			m.scalar = f.typ.Kind()
+		}
+		for depth := range f.index { // No embedded struct is behind a pointer.
+			m.offset += p.typ.FieldByIndex(f.index[:depth+1]).Offset
+		}
 		p.members[f.name], p.inOrder = m, append(p.inOrder, m)
 		if m.kind == reflect.Struct && !m.isTime {
 			p.structs = append(p.structs, f.name)
