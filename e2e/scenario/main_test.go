@@ -51,7 +51,7 @@ func buildAndEnter() error {
 		"carrier": "./testdata/carrier", "expiring": unruly, "merged": unruly,
 		"errands": errands, "converted": errands, "swept": errands, "taskless": errands,
 		"indexed": orders, "unindexed": orders, "warm-indexed": orders, "warm-unindexed": orders, "copied": orders, "lapsing": orders,
-		"tariffs": tariffs, "uncopied": tariffs, "tenths": tariffs, "narrow": tariffs, "brief": tariffs,
+		"tariffs": tariffs, "uncopied": tariffs, "tenths": tariffs, "unlisted": tariffs, "narrow": tariffs, "brief": tariffs,
 	} {
 		build := exec.Command("go", "build", "-ldflags=-w -X main.shape="+name, "-o", filepath.Join(dir, name), pkg)
 		if name == "placewell" {

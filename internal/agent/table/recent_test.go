@@ -220,16 +220,18 @@ func BenchmarkRecent(b *testing.B) {
 			m := newMachine(b)
 			must.Pass(b, tariffs.Put(m.ctx, "k", tariff{"CNSHA", "NLRTM", "Nordlinie", "EUR", 1834, 310, 31, 1.7e15, strings.Repeat(" ", 85)}))
 			m.refresh()
-			record, keys := must.Get(m.Get(m.ctx, kv.Key{Space: "tariffs", Name: "k"})).Value, make([]string, 1<<20)
+			record := must.Get(m.Get(m.ctx, kv.Key{Space: "tariffs", Name: "k"})).Value
 			for n := range rows {
-				m.copy.Put(kv.Change{Name: fmt.Append(nil, "lane-", n), Value: record})
+				m.copy.Put(kv.Change{Name: fmt.Appendf(nil, "lane-%07d", n), Value: record})
 			}
-			for i := range keys {
-				keys[i] = fmt.Sprint("lane-", rand.IntN(rows))
+			const count, size = 1 << 20, len("lane-0000000")
+			var keys strings.Builder // One string gives the collector nothing to do.
+			for range count {
+				fmt.Fprintf(&keys, "lane-%07d", rand.IntN(rows))
 			}
 			b.ReportAllocs()
 			for i := 0; b.Loop(); i++ {
-				if _, found, err := tariffs.Recent(m.ctx, keys[i%len(keys)]); !found {
+				if _, found, err := tariffs.Recent(m.ctx, keys.String()[i%count*size:][:size]); !found {
 					b.Fatal(err)
 				}
 			}

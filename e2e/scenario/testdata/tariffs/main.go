@@ -1,4 +1,4 @@
-// Tariffs reads a copied table on every machine. The shape "uncopied" has no copy, "tenths" stores prices in another
+// Tariffs reads a copied table on every machine. Only the shape "tariffs" has an index. "uncopied" has no copy, "tenths" stores prices in another
 // schema, "narrow" also lacks the field Note, and "brief" also lets records expire.
 package main
 
@@ -117,15 +117,18 @@ func keyOf(n int) string { return "lane-" + strconv.Itoa(n) }
 
 // timeReads returns the mean time of a read, over some keys that are drawn from all.
 func (d *desk[T]) timeReads(ctx context.Context, rows, of int) (time.Duration, error) {
-	keys := make([]string, of)
-	for i := range keys {
-		keys[i] = keyOf(rand.IntN(rows))
+	var keys strings.Builder // One string gives the collector nothing to do.
+	ends := make([]int, of+1)
+	for i := range of {
+		keys.WriteString(keyOf(rand.IntN(rows)))
+		ends[i+1] = keys.Len()
 	}
 	const reads = 1 << 20
 	began := time.Now()
 	for i := range reads {
-		if _, found, err := d.lanes.Recent(ctx, keys[i%of]); err != nil || !found {
-			return 0, fmt.Errorf("%s is missing: %w", keys[i%of], err)
+		key := keys.String()[ends[i%of]:ends[i%of+1]]
+		if _, found, err := d.lanes.Recent(ctx, key); err != nil || !found {
+			return 0, fmt.Errorf("%s is missing: %w", key, err)
 		}
 	}
 	return time.Since(began) / reads, nil
