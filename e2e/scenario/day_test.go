@@ -33,15 +33,17 @@ import (
 )
 
 var (
-	dayLength = flag.Duration("day", 12*time.Minute, "how long the day of BenchmarkADay takes")
-	dayPeak   = flag.Float64("day-peak", 4000, "its requests a second at noon")
-	dayCores  = flag.String("day-cores", "0.25", "the cores that each of its machines is said to have")
+	dayLength = flag.Duration("day", 10*time.Minute, "how long the day of BenchmarkADay takes")
+	dayPeak   = flag.Float64("day-peak", 8000, "its requests a second at noon")
+	dayCores  = flag.String("day-cores", "0.5", "the cores that each of its machines is said to have")
 )
 
 const (
 	dayZones, nightLoad = 3, 0.3
 	// The fleet starts with firstMachines, and may start mostMachines in all.
 	firstMachines, mostMachines = 12, 150
+	// The eve is at the night's load, and lets the planner make its first layout for the traffic.
+	eve = 40 * time.Second
 )
 
 // BenchmarkADay has an autoscaler follow placewell_machines_needed, while Larkspur's load goes from 0.3 of its peak to 1 and
@@ -49,14 +51,17 @@ const (
 func BenchmarkADay(b *testing.B) {
 	const steps = 96
 	day := dayLength.Seconds()
-	w := edited(b, "larkspur", day, []object{
-		rolloutAt(0.15*day, workload.Same), rolloutAt(0.35*day, workload.Same), rolloutAt(0.55*day, workload.Same), rolloutAt(0.75*day, workload.Same),
-	})
+	var rollouts []object
+	for _, part := range []float64{0.15, 0.35, 0.55, 0.75} {
+		rollouts = append(rollouts, rolloutAt(eve.Seconds()+part*day, workload.Same))
+	}
+	w := edited(b, "larkspur", day, rollouts)
 	traffic := w["traffic"].(object)
-	var phases []object
+	mix := traffic["phases"].([]object)[0]["mix"]
+	phases := []object{{"seconds": eve.Seconds(), "load": nightLoad, "mix": mix}}
 	for i := range steps {
 		load := nightLoad + (1-nightLoad)*(1-math.Cos(2*math.Pi*(float64(i)+0.5)/steps))/2
-		phases = append(phases, object{"seconds": day / steps, "load": load, "mix": traffic["phases"].([]object)[0]["mix"]})
+		phases = append(phases, object{"seconds": day / steps, "load": load, "mix": mix})
 	}
 	traffic["phases"] = phases
 	const memoryScale = 0.02
@@ -95,8 +100,8 @@ func startProxy(t testing.TB, c *local.Cluster, placewell string) string {
 		exec.Command(haproxy, "-W", "-db", "-n", "8000", "-S", socket, "-f", file),
 		exec.Command(placewell, "haproxy", file, "--socket", socket, "--credential", filepath.Join(c.Dir, "viewer.json")),
 	} {
-		cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Setpgid: true}
-		must.Pass(t, cmd.Start())
+		cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM}
+		must.Pass(t, local.Spawn(cmd))
 		t.Cleanup(func() {
 			_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) // fails only if it has exited
 			_ = cmd.Wait()                                      // reports only the signal
@@ -150,8 +155,11 @@ func (a *autoscaler) needed() (machines int) {
 // run keeps the fleet at the metric's highest value of the day's last hour.
 func (a *autoscaler) run(ctx context.Context, day time.Duration) error {
 	var stopping errgroup.Group
-	var recent []int
+	recent := []int{firstMachines}
 	paid, exited := firstMachines, make(chan struct{}, mostMachines)
+	if err := synth.Sleep(ctx, eve); err != nil {
+		return err
+	}
 	began := time.Now()
 	for last := began; last.Sub(began) < day && synth.Sleep(ctx, time.Second) == nil; {
 		a.machineSeconds += float64(paid) * time.Since(last).Seconds()

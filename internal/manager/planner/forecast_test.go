@@ -106,3 +106,19 @@ func TestTheForecastHoldsNearItsBoundOnSixMachines(t *testing.T) {
 		t.Error("no load was light enough to survive")
 	}
 }
+
+// Machines that open their modules are busy, so an autoscaler that counted that would never stop adding more.
+func TestMachinesThatJoinDoNotRaiseTheNumberNeeded(t *testing.T) {
+	t.Parallel()
+	c := serve(t, inZones(newCluster(larkspur(t), 12, 1), 4, 4, 4), time.Minute)
+	before := c.Planner.Summary().ZoneLoss.MachinesNeeded
+	for i := range 12 {
+		c.AddMachine().Zone = fmt.Sprint("zone", i%3)
+	}
+	for second := range 20 {
+		c.Run(time.Second)
+		if now := c.Planner.Summary().ZoneLoss.MachinesNeeded; now > before {
+			t.Fatalf("%d machines were needed, and %d s after more joined, %d are", before, second, now)
+		}
+	}
+}

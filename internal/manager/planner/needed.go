@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -25,12 +26,30 @@ func (p *Planner) machinesNeeded(worst ZoneLoss, used float64, zones []string) i
 		}
 	}
 	left := members - float64(zoneSizes(p.members)[worst.Zone])
-	forCPU := max(worst.CPU*left, used/power*members) * (1 + p.rules.Slack()) / wantedCPU
+	busyCores := p.withoutChanges(max(worst.CPU*left*power/members, used))
+	forCPU := busyCores / power * members * (1 + p.rules.Slack()) / wantedCPU
 	// A search that fails takes tens of milliseconds, and every status asks.
 	if least, of := &p.outage.least, fmt.Sprint(model); least.of != of {
 		least.of, least.perZone = of, model.leastPerZone()
 	}
 	return len(zones) * max(int(math.Ceil(forCPU/float64(len(zones)-1))), p.outage.least.perZone)
+}
+
+// usualUnevenness is how much busier than the mean the busiest survivors are taken to be, until that has been seen.
+const usualUnevenness = 1.25
+
+// withoutChanges takes the cores that the fleet would need if all were as busy as the busiest. While machines start modules or a
+// version, that says little of the load, and an autoscaler that followed it would cause more starts. So it then goes by the requests.
+func (p *Planner) withoutChanges(needed float64) float64 {
+	demand := p.profile.Demand()
+	changing := slices.ContainsFunc(p.present, func(m *machine) bool { return m.Routed() != m.Want })
+	if changing || !p.usageIsSteady() && !p.controls.Frozen {
+		return min(needed, demand*cmp.Or(p.outage.coresPerDemand, usualUnevenness))
+	}
+	if demand > 0 {
+		p.outage.coresPerDemand = needed / demand
+	}
+	return needed
 }
 
 // leastFleet remembers what leastPerZone returned, and of which fleetModel.

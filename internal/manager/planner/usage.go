@@ -15,7 +15,8 @@ import (
 const usageLasts = 15 * time.Second
 
 func (p *Planner) noteUsage(now clock.Time, m *machine, report control.Report) {
-	calm := now.Add(-report.Elapsed) > p.disturbedAt
+	joining := p.within(expectedFor, p.arrivedAt) && m.Routed() != m.Want // Its CPU goes to opening modules.
+	calm := now.Add(-report.Elapsed) > p.disturbedAt && !joining
 	if !calm || !m.usageIsSteady {
 		m.lately = profile.Mean{}
 	}

@@ -90,6 +90,8 @@ type outage struct {
 	resizedAt, lastedTo clock.Time
 	// least is the smallest fleet that has room for the modules after the next.
 	least leastFleet
+	// coresPerDemand is what that would take for each core of the profile's Demand, when the fleet was last at rest.
+	coresPerDemand float64
 }
 
 func (p *Planner) watchZones(resized bool) {

@@ -100,6 +100,9 @@ func (p *Profile) Failing() float64 {
 // Arriving returns the requests a second that arrived in the last period, whether or not they were served.
 func (p *Profile) Arriving() float64 { return floats.Sum(p.last.rates) }
 
+// Demand returns the cores that the last period's requests took, going by their counts. It leaves out all other work, such as opening modules.
+func (p *Profile) Demand() float64 { return (p.last.work + p.last.overhead*p.costs.call) / 1e6 }
+
 // uncensored estimates the calls that a run would make if no request of the route
 // ended early. That is at least those seen, and at most those seen for each request
 // that was done. Most calls are made a whole number of times, so it is not taken
