@@ -155,7 +155,7 @@ func (s *spy) Step(ctx context.Context, w kv.Write, step kv.Step) (kv.Answer, er
 
 // A shop has two versions on one store. The old one serves, and the new one has had no cut.
 type shop struct {
-	t         *testing.T
+	t         testing.TB
 	store     *spy
 	old, next *onebox.Box
 	ctx       context.Context //nolint:containedctx // for the test's own use of tables
@@ -171,7 +171,7 @@ func inEachLayout(t *testing.T, old, next *build, test func(*shop)) {
 	}
 }
 
-func openShop(t *testing.T, layout onebox.Layout, old, next *build) *shop {
+func openShop(t testing.TB, layout onebox.Layout, old, next *build) *shop {
 	s := &shop{t: t, store: &spy{Store: memory.New()}}
 	start := func(b *build, uncut bool) *onebox.Box {
 		program := must.Have(decl.Compile(b.modules()))(t)
@@ -187,14 +187,22 @@ func openShop(t *testing.T, layout onebox.Layout, old, next *build) *shop {
 	return s
 }
 
-// request sends a real request with a key, and returns its sample.
-func (s *shop) request(path string, status int) gateway.Sample {
+// send sends a real request with a key.
+func (s *shop) send(path string, status int) {
 	s.t.Helper()
 	r, w := httptest.NewRequestWithContext(s.t.Context(), http.MethodPost, path, strings.NewReader("a secret")), httptest.NewRecorder()
 	r.Header.Set("Idempotency-Key", rand.Text())
 	s.samples = nil
-	if s.old.Gateway.ServeHTTP(w, r); w.Code != status || len(s.samples) != 1 {
-		s.t.Fatalf("%s gave %d %s, and %d samples", path, w.Code, w.Body, len(s.samples))
+	if s.old.Gateway.ServeHTTP(w, r); w.Code != status {
+		s.t.Fatalf("%s gave %d %s", path, w.Code, w.Body)
+	}
+}
+
+// request is send, and returns the request's sample.
+func (s *shop) request(path string, status int) gateway.Sample {
+	s.t.Helper()
+	if s.send(path, status); len(s.samples) != 1 {
+		s.t.Fatalf("%s gave %d samples", path, len(s.samples))
 	}
 	return s.samples[0]
 }
