@@ -126,12 +126,13 @@ func TestAWrongReleaseIsStoppedThroughAnElection(t *testing.T) {
 	t.Parallel()
 	c := startTariff(t, local.Options{Machines: 2, Managers: 3})
 	// The first price of each key is slow, so that the watch lasts.
-	deploy := make(chan string)
+	deploy := make(chan string, 1)
 	go func() {
 		_, said, _ := c.try(c.with("desk.booked = -10\npricing.cold = '1500ms'")...)
 		deploy <- said
 	}()
-	must.Eventually(t, "the version is being tried", func() bool { return strings.Contains(c.ok("history"), "trying it on copies") })
+	// On a busy host, the watch may end before the version is ready in every other way.
+	must.Eventually(t, "the version is being tried", func() bool { return strings.Contains(c.ok("history"), "on copies of requests") })
 	leader := c.status().Leader
 	for _, m := range c.Managers {
 		if m.Address == leader {

@@ -19,7 +19,7 @@ import (
 var prices = state.NewTable[int]("prices")
 
 type till struct {
-	opened context.Context //nolint:containedctx // a test misuses it
+	opened context.Context
 	sold   atomic.Int64
 	seen   sync.Map
 }
@@ -62,7 +62,9 @@ func TestCheckContainedExposesAFalseDeclaration(t *testing.T) {
 			module := placewell.Define("till", open, placewell.Contained(), placewell.Route("GET /", c.serve))
 			test := complaints{t, make(chan string, 1)}
 			p := placewelltest.Start(test, placewelltest.Apart, placewelltest.Config{Modules: []placewell.Module{module}, CheckContained: true})
-			must.Have(http.Get(p.URL))(t).Body.Close()
+			response, err := http.Get(p.URL)
+			must.Pass(t, err)
+			response.Body.Close()
 			var told string
 			select {
 			case told = <-test.told:

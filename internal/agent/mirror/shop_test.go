@@ -58,7 +58,7 @@ type build struct {
 
 type desk struct {
 	// A test misuses these. The second is that of its background work.
-	opened  context.Context //nolint:containedctx
+	opened  context.Context
 	working atomic.Pointer[context.Context]
 }
 
@@ -158,7 +158,7 @@ type shop struct {
 	t         testing.TB
 	store     *spy
 	old, next *onebox.Box
-	ctx       context.Context //nolint:containedctx // for the test's own use of tables
+	ctx       context.Context
 	samples   []gateway.Sample
 }
 
