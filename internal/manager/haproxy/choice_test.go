@@ -82,7 +82,7 @@ func TestARequestGoesToItsKeysOwner(t *testing.T) {
 			key := fmt.Sprint(when, " é+&;/%", i)
 			for _, path := range []string{
 				"/book?monkey=1&key=" + url.QueryEscape(key) + "&key=2", "/sailings/" + url.PathEscape(key) + "/stock?id=3",
-				"/files/" + strings.ReplaceAll(url.PathEscape(key), "%2F", "/"),
+				"/book?key=" + url.QueryEscape(key), "/files/" + strings.ReplaceAll(url.PathEscape(key), "%2F", "/"),
 			} {
 				if got, want := r.servedBy(path), owners[xxhash.Sum64String(key)%route.KeyBuckets]; got != want {
 					t.Fatalf("%s, %s went to %s, and its owner is %s", when, path, got, want)

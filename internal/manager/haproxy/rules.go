@@ -70,7 +70,7 @@ func keyExpression(path, param string) string {
 			return fmt.Sprintf("path,field(%d,/,0),url_dec", i+1)
 		}
 	}
-	return fmt.Sprintf("url_param(%s,&),url_dec(1)", param)
+	return fmt.Sprintf("url_param(%s),url_dec(1)", param)
 }
 
 func newRule(route int, method, host, path string) rule {

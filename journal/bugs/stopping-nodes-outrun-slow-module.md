@@ -1,0 +1,7 @@
+# Old nodes stopped before a slow module had opened elsewhere
+
+- **Found by:** a model trying public reports of other systems.
+- **How it showed:** A rolling replacement failed every request for 33 s, with a module that took 100 s to open.
+- **Cause:** A new node was healthy as soon as it had a lease, and an old one gave up its move after a minute.
+- **Fix:** [Both wait for the modules that change hands](../following-the-day.md#readiness).
+- **Tests:** `TestANewNodeIsReadyOnlyOnceItsModulesAreOpen` and `TestALeavingNodeWaitsForAsLongAsItsSuccessorsOpen`.
