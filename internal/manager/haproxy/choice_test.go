@@ -213,6 +213,28 @@ func TestABusyProxyResendsOnceAGatewayHasRefused(t *testing.T) {
 	}
 }
 
+func TestGatewaysWithAndWithoutTLSShareAProxy(t *testing.T) {
+	t.Parallel()
+	r, plan := start(t), &admin.Gateways{List: []admin.Gateway{machine(t, "plain", 0, nil)}}
+	text := string(must.Get(os.ReadFile(r.File)))
+	must.Pass(t, os.WriteFile(r.File, []byte(strings.Replace(text, "default-server ", "default-server verify none ", 1)), 0o600))
+	r.follow(plan)
+	for i, name := range []string{"first", "second"} {
+		server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, name) }))
+		t.Cleanup(server.Close)
+		plan.List = append(plan.List, admin.Gateway{Machine: name, URL: server.URL})
+		if result := must.Have(r.Update(t.Context(), plan))(t); result.Reloaded != (i == 0) {
+			t.Errorf("the %s gateway with TLS gave %+v", name, result)
+		}
+		r.follow(plan)
+		must.Eventually(t, "every gateway is used", func() bool {
+			must.Have(r.Update(t.Context(), plan))(t)
+			got := r.tally("/", 100)
+			return got["plain"] > 0 && got[name] > 0 && len(got) == len(plan.List)
+		})
+	}
+}
+
 func TestAGatewayIsFollowedToItsNewAddress(t *testing.T) {
 	t.Parallel()
 	listen := func(address string) (*httptest.Server, error) {
