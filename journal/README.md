@@ -64,6 +64,8 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [proxy-collapse](proxy-collapse.md) | Why the shipped HAProxy file stalls when the load rises |
 | [overload-dials](overload-dials.md) | Counting dials, pools that stay stuck, and why 3× still fails |
 | [load-balancer](load-balancer.md) | Keeping HAProxy to the plan, and entering at a key's owner |
+| [proxy-routing](proxy-routing.md) | One way to run HAProxy: keys in buckets, tickets, and what a request costs it |
+| [following-the-day](following-the-day.md) | The machines needed, readiness, and a day with an autoscaler |
 | [express-lane](express-lane.md) | Plain HTTP/1.1 without net/http, and handing it the rest |
 | [gateway-cost](gateway-cost.md) | What a request touches in its gateway on real machines, and how much of that could go |
 | [replays](replays.md) | Who gets a replay, keyed redirects, and CORS |
