@@ -73,7 +73,7 @@ func (s *Settings) Workload() (*workload.Workload, error) {
 func (s *Settings) collector(w *workload.Workload) *check.Collector {
 	var requests float64
 	for _, p := range w.Traffic.Phases {
-		requests += s.Rate * p.Load * p.Seconds
+		requests += s.Rate * p.TotalLoad() * p.Seconds
 	}
 	return check.NewCollector(s.Audit, maxReadBack/requests)
 }

@@ -147,6 +147,12 @@ func TestEachCheckCanFail(t *testing.T) {
 	failAt := func(at time.Duration) func(*scene) {
 		return func(x *scene) { a := failed; a.Sent = at; x.add("f", a) }
 	}
+	refuse := func(mayBeShed bool, why string) func(*scene) {
+		return func(x *scene) {
+			x.add("f", history.Attempt{Sent: 1 * s, Status: 503, Outcome: history.Refused, Body: []byte(why)})
+			x.requests["f"].MayBeShed = mayBeShed
+		}
+	}
 	// release deploys version 3 at 90 s, and has a request fail on purpose at a time.
 	overtake := func(given time.Duration, said string) func(*scene) {
 		return func(x *scene) {
@@ -174,6 +180,9 @@ func TestEachCheckCanFail(t *testing.T) {
 		"an honest run":            {func(*scene) {}, ""},
 		"a faithful replay":        {func(x *scene) { x.replay(func(*history.Attempt) {}) }, ""},
 		"a failure in a fault":     {failAt(54 * s), ""},
+		"shed for a crowd":         {refuse(true, "the service is overloaded"), ""},
+		"shed out of its turn":     {refuse(false, "the service is overloaded"), NoFailure},
+		"unleased in a crowd":      {refuse(true, "this machine has no lease"), NoFailure},
 		"a wrong price":            {func(x *scene) { x.edit("a", `"price":`, `"price":1`) }, NeverWrong},
 		"a wrong digest":           {func(x *scene) { x.edit("a", `"digest":"`, `"digest":"0`) }, OneVersion},
 		"a call on another build":  {func(x *scene) { x.log[1] = "a 0.0.0 b2 1\n" }, OneVersion},

@@ -97,7 +97,9 @@ func (c *Collector) addFigures(r *history.Request) {
 	if last == nil {
 		return
 	}
-	c.host.Lag.Add(r.Attempts[0].Sent - r.Due)
+	if c.host.Lag.Add(r.Attempts[0].Sent - r.Due); r.InCrowd { // The figures are of those whom a crowd should not harm.
+		return
+	}
 	count := func(h Histogram) {
 		if last.Answered() {
 			h.Add(last.Ended - r.Due)

@@ -141,6 +141,8 @@ type Failure struct {
 	// Places are the gateways that it reached, and the machines and addresses
 	// that their responses named.
 	Places []string
+	// Shed says that it was refused for an overload in which it should give way.
+	Shed bool
 	// Why is given for only a few of each cause in each second.
 	Why string
 }

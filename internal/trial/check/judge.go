@@ -204,7 +204,7 @@ func (v Violations) checkFailures(failures []Failure, t *history.Timeline) {
 		}
 		check := NoFailure
 		switch during := DuringFault(t, f.Due, f.Ended); {
-		case slices.ContainsFunc(t.Rollouts, breaking), slices.ContainsFunc(t.Rollouts, meant), during && (!t.Strict || f.traced(t)):
+		case f.Shed, slices.ContainsFunc(t.Rollouts, breaking), slices.ContainsFunc(t.Rollouts, meant), during && (!t.Strict || f.traced(t)):
 			continue
 		case during:
 			check = OnlyTouched

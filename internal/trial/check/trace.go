@@ -31,6 +31,7 @@ func failureOf(r *history.Request) *Failure {
 		return nil
 	}
 	f := &Failure{Route: r.Route.Name, Due: r.Due, Ended: last.Ended, Cause: causeOf(last)}
+	f.Shed = r.MayBeShed && last.Outcome == history.Refused && strings.Contains(string(last.Body), "overloaded")
 	for i := range r.Attempts {
 		a := &r.Attempts[i]
 		_, cause, told := strings.Cut(string(a.Body), causeLine)

@@ -36,6 +36,10 @@ type Request struct {
 	Route *workload.Route
 	Key   int64
 	Due   time.Duration
+	// Customer sent it, if the workload has any.
+	Customer string
+	// MayBeShed says that a crowd, of which it may be part, excuses its refusal.
+	InCrowd, MayBeShed bool
 	// Attempts holds the client's own in order, and then any probes.
 	Attempts []Attempt
 }

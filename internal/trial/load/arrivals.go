@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"math/rand/v2"
@@ -15,6 +16,7 @@ type arrival struct {
 	due   time.Duration
 	route *workload.Route
 	key   int64
+	crowd *workload.Crowd // if it is part of one
 }
 
 // arrivals yields a Poisson stream with the given rate at load 1. Independent
@@ -30,12 +32,16 @@ func arrivals(w *workload.Workload, rate float64, random *rand.Rand) iter.Seq[ar
 				sums = append(sums, sum)
 			}
 			for at := start; ; {
-				if at += random.ExpFloat64() / (rate * phase.Load); !(at < start+phase.Seconds) {
+				if at += random.ExpFloat64() / (rate * phase.TotalLoad()); !(at < start+phase.Seconds) {
 					break
 				}
 				draw := random.Float64() * sum
 				route := w.Routes[sort.Search(len(sums)-1, func(i int) bool { return sums[i] > draw })]
-				if !yield(arrival{workload.Seconds(at), route, keyOf(w, phase, ranks.draw(random))}) {
+				a := arrival{due: workload.Seconds(at), route: route, key: keyOf(w, phase, ranks.draw(random))}
+				if phase.Crowd != nil && random.Float64()*phase.TotalLoad() >= phase.Load {
+					a.crowd, a.route = phase.Crowd, cmp.Or(w.Route(phase.Crowd.Route), route)
+				}
+				if !yield(a) {
 					return
 				}
 			}

@@ -3,6 +3,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -19,6 +20,8 @@ import (
 const (
 	// RetryFor is how long after its first attempt a request may be tried again.
 	RetryFor = 10 * time.Second
+	// A crowd honours Retry-After, and makes crowdAttempts. Otherwise its requests in flight would outgrow the clients.
+	crowdAttempts = 3
 	// avoidFor is how long a gateway is left alone after it fails a client.
 	avoidFor = time.Second
 	// A keyed request's connection is silent after its route's waits and silentAfter.
@@ -130,6 +133,9 @@ func (c *Client) do(ctx context.Context, r *history.Request, g *gateway) {
 		a := c.attemptAfter(len(r.Attempts), r, g)
 		r.Attempts = append(r.Attempts, a)
 		retry := a.RanNothing() || a.Outcome == history.Running || r.Route.Keyed && a.Lost != ""
+		if r.InCrowd {
+			retry, pause = retry && len(r.Attempts) < crowdAttempts, 2*time.Second
+		}
 		if !retry || c.Once || c.now()+pause > r.Attempts[0].Sent+RetryFor || !sleep(ctx, pause/2+rand.N(pause/2+1)) {
 			return
 		}
@@ -150,16 +156,31 @@ func (c *Client) attemptAfter(earlier int, r *history.Request, g *gateway) histo
 	b = append(append(append(b, " /r/"...), r.Route.Name...), "?key="...)
 	b = append(append(strconv.AppendInt(b, r.Key, 10), "&id="...), r.ID...)
 	b = append(append(b, " HTTP/1.1\r\nHost: "...), g.host...)
+	if r.Route.Keyed || r.Customer != "" {
+		b = append(append(b, "\r\nAuthorization: "...), cmp.Or(r.Customer, "trial")...)
+	}
 	if r.Route.Keyed {
-		b = append(append(b, "\r\nContent-Length: 0\r\nAuthorization: trial\r\nIdempotency-Key: "...), r.ID...)
+		b = append(append(b, "\r\nContent-Length: 0\r\nIdempotency-Key: "...), r.ID...)
 	}
 	if c.CountsRetries && earlier > 0 {
 		b = strconv.AppendInt(append(b, "\r\nRetry-Attempt: "...), int64(earlier), 10)
 	}
+	if r.InCrowd { // It stands for other clients, whose refusals these do not hear of.
+		return c.exchangeOnly(g, append(b, "\r\n\r\n"...), patience+r.Route.Wait)
+	}
 	return c.exchange(g, append(b, "\r\n\r\n"...), patience+r.Route.Wait)
 }
 
+// exchange avoids a gateway that fails it.
 func (c *Client) exchange(g *gateway, request []byte, patience time.Duration) history.Attempt {
+	a := c.exchangeOnly(g, request, patience)
+	if a.Lost != "" || a.Outcome == history.Refused {
+		g.avoidUntil.Store(int64(a.Ended + avoidFor))
+	}
+	return a
+}
+
+func (c *Client) exchangeOnly(g *gateway, request []byte, patience time.Duration) history.Attempt {
 	conn := g.take() // any wait for it counts as the generator's lag
 	a := history.Attempt{Gateway: g.url, Sent: c.now()}
 	var err error
@@ -176,9 +197,6 @@ func (c *Client) exchange(g *gateway, request []byte, patience time.Duration) hi
 		c.starved.Add(1)
 	}
 	a.Ended = c.now()
-	if a.Lost != "" || a.Outcome == history.Refused {
-		g.avoidUntil.Store(int64(a.Ended + avoidFor))
-	}
 	return a
 }
 

@@ -68,9 +68,11 @@ func (c *Client) Send(ctx context.Context, w *workload.Workload, t Traffic, reco
 		}
 		count++
 		r := &history.Request{ID: prefix + strconv.Itoa(count), Route: a.route, Key: t.KeyBase + a.key, Due: a.due}
+		r.Customer, r.InCrowd = w.Customer(a.key, a.crowd), a.crowd != nil
+		r.MayBeShed = r.InCrowd || w.MayShed(a.route, a.due)
 		slots <- struct{}{}
 		wg.Go(func() {
-			if t.Probe && r.Route.Keyed {
+			if t.Probe && r.Route.Keyed && !r.InCrowd {
 				c.doAndProbe(ctx, scheduled, r)
 			} else {
 				c.do(ctx, r, c.pick(nil))

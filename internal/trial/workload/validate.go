@@ -213,6 +213,7 @@ func (w *Workload) checkTraffic() error {
 	if err := cmp.Or(
 		within("traffic.peak_per_machine", t.PeakPerMachine, 0, 1e9),
 		within("traffic.keys", t.Keys, 1, maxKeys),
+		within("traffic.customers", t.Customers, 0, maxKeys),
 		within("traffic.zipf", t.Zipf, 0, 100),
 	); err != nil {
 		return err
@@ -243,6 +244,7 @@ func (w *Workload) checkPhase(p Phase) error {
 		within("seconds", p.Seconds, 0.001, maxSeconds),
 		within("load", p.Load, 0, 1e6),
 		within("hot_offset", p.HotOffset, -maxKeys, maxKeys),
+		w.checkCrowd(p),
 	)
 }
 

@@ -116,7 +116,9 @@ type Traffic struct {
 	PeakPerMachine float64 `json:"peak_per_machine"`
 	Keys           int64   `json:"keys"`
 	Zipf           float64 `json:"zipf"`
-	Phases         []Phase `json:"phases"`
+	// Customers is how many senders the requests name, or 0.
+	Customers int64   `json:"customers,omitempty"`
+	Phases    []Phase `json:"phases"`
 }
 
 // Phase is a stretch of steady traffic.
@@ -125,6 +127,7 @@ type Phase struct {
 	Load      float64            `json:"load"`
 	Mix       map[string]float64 `json:"mix"`
 	HotOffset int64              `json:"hot_offset"`
+	Crowd     *Crowd             `json:"crowd,omitempty"`
 }
 
 // Seconds converts a time in a file to a Duration.
