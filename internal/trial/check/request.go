@@ -67,11 +67,13 @@ func examine(r *history.Request) finding {
 	}
 	want := r.Route.Expect(answer.Build, r.Key, r.ID)
 	f.fate.Runs, f.counts = want.Runs, want.Counts
+	// In a trial of an upgrade, the first build is the last release's, which gives no price.
+	unpriced := answer.Price == 0 && answer.Build == "b1"
 	switch {
 	case answer.Build == "":
 	case answer.Digest != want.Digest:
 		f.accuse(OneVersion, "the digest should be "+want.Digest)
-	case answer.Price != want.Price && !strings.HasPrefix(answer.Build, badRelease):
+	case answer.Price != want.Price && !unpriced && !strings.HasPrefix(answer.Build, badRelease):
 		f.accuse(NeverWrong, fmt.Sprint("the price should be ", want.Price))
 	case !sameOperations(answer.Counts, want.Counts):
 		f.accuse(NeverWrong, "the counts do not list the request's state operations")
