@@ -35,6 +35,9 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [zone-outages](zone-outages.md) | Why the planner holds its layout through a zone's loss and return |
 | [full-size](full-size.md) | 600 machines at 250,000 requests a second |
 | [where-the-time-goes](where-the-time-goes.md) | Where a booking and a rollout spend their time on 600 machines, beside the limit |
+| [gains-on-real-hosts](gains-on-real-hosts.md) | What the deferred commit, the proxy and the new start gain on 24 and 600 machines |
+| [lone-reads](lone-reads.md) | A lone reader does not wait for company |
+| [contained-modules](contained-modules.md) | One declaration for no outside effects |
 | [rehearsals](rehearsals.md) | Zones and rollouts of v0.7.0 on real machines |
 | [sick-machines](sick-machines.md) | Steering around a frozen, slow or lossy machine |
 | [earlier-figures](earlier-figures.md) | Measurements of single parts, with their methods |
