@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -42,6 +43,7 @@ func TestTheSpeedOfACopiedTable(t *testing.T) {
 	}
 	deploy("the first deploy", "uncopied")
 	timed("the import", "import", "lanes", r.lanesFile(*copiedRows, ""))
+	must.Pass(t, os.Remove(r.file("lanes.jsonl")))
 	for range 3 {
 		r.churn("with no copy", nil)
 	}
@@ -82,7 +84,11 @@ func TestTheSpeedOfACopiedTable(t *testing.T) {
 
 // post is send with no time limit. The request must succeed.
 func (r *rig) post(m *local.Member, path string) string {
-	response := must.Get(http.Post(m.Gateway+path, "", nil))
+	response, err := http.Post(m.Gateway+path, "", nil)
+	if err != nil {
+		r.t.Error(err)
+		return ""
+	}
 	defer response.Body.Close()
 	body := string(must.Get(io.ReadAll(response.Body)))
 	if response.StatusCode != http.StatusOK {

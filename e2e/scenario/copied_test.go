@@ -212,4 +212,3 @@ func TestAnImportIsCheckedFirstAndKeepsIndexesRight(t *testing.T) {
 	}
 	r.copiesShow("lane-100", "Origin:moved ")
 }
-
