@@ -59,7 +59,7 @@ type Config struct {
 // A Copier does nothing until it has orders with a table.
 type Copier struct {
 	config Config
-	// ordered holds a token when the sources have changed.
+	// ordered holds a token when the first source has changed.
 	ordered chan struct{}
 
 	mu     sync.Mutex
@@ -87,7 +87,8 @@ func (c *Copier) Apply(orders control.CopiedTables) {
 	if c.orders.Equal(orders) {
 		return
 	}
-	if !slices.Equal(c.orders.Sources, orders.Sources) {
+	// When a zone is lost, most nodes get another second or third source. That alone is no reason to compare digests.
+	if first := func(list []string) []string { return list[:min(len(list), 1)] }; !slices.Equal(first(c.orders.Sources), first(orders.Sources)) {
 		c.interrupt()
 		sleep.Wake(c.ordered)
 	}
