@@ -133,6 +133,17 @@ func TestRecentIsNoPartOfATransactionWithOrWithoutACopy(t *testing.T) {
 	}
 }
 
+func TestACopyOfARequestReadsItsOwnDataAtAnyRate(t *testing.T) {
+	m := newMachine(t)
+	must.Pass(t, tariffs.Put(m.ctx, "k", tariff{Price: 1}))
+	m.refresh()
+	over := m.session.Over(table.Config{Store: memory.New()})
+	defer over.Close()
+	for i := 0; i < 500 && !t.Failed(); i++ {
+		wantRecent(context.WithValue(t.Context(), table.SessionKey{}, over), t, "k", 0)
+	}
+}
+
 func TestReadsInPlaceOfACopyAreRationedAndOthersAreNot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newMachine(t)

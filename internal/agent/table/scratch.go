@@ -3,7 +3,6 @@ package table
 import (
 	"context"
 
-	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/scratch"
 )
 
@@ -17,9 +16,9 @@ func undoOf(ctx context.Context) *scratch.Undo {
 }
 
 // Over returns a session for a copy of a request. It has the tables and the policy of s, and none of the records that s has seen.
+// It reads copied tables from its store too, so that all copies of a request see the same data.
 func (s *Session) Over(config Config) *Session {
 	over := &Session{config: config, declared: s.declared, pipelines: map[pipelineKey]*pipeline{}}
-	over.copies.readers, over.copies.clock = s.copies.readers, kv.ClockOf(config.Store)
 	over.policy.Store(s.policy.Load())
 	over.SetVersion(config.Version)
 	over.ctx, over.cancel = context.WithCancel(context.Background())
