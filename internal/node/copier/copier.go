@@ -59,7 +59,7 @@ type Config struct {
 // A Copier does nothing until it has orders with a table.
 type Copier struct {
 	config Config
-	// ordered holds a token when the first source has changed.
+	// ordered holds a token when the choice of a source must begin again.
 	ordered chan struct{}
 
 	mu     sync.Mutex
@@ -67,9 +67,11 @@ type Copier struct {
 	memory *copied.Memory // nil until it is needed
 	tables []*table
 	// round changes, and news rings, when there is something to pass on.
-	round      uint64
-	news       sleep.Bell
-	interrupt  context.CancelFunc // ends the following of one source
+	round uint64
+	news  sleep.Bell
+	// interrupt ends the following of source.
+	source     string
+	interrupt  context.CancelFunc
 	conditions notice.Conditions
 	// changes counts those of all copies.
 	changes uint64
@@ -88,7 +90,8 @@ func (c *Copier) Apply(orders control.CopiedTables) {
 		return
 	}
 	// When a zone is lost, most nodes get another second or third source. That alone is no reason to compare digests.
-	if first := func(list []string) []string { return list[:min(len(list), 1)] }; !slices.Equal(first(c.orders.Sources), first(orders.Sources)) {
+	sameFirst := len(c.orders.Sources) > 0 && len(orders.Sources) > 0 && c.orders.Sources[0] == orders.Sources[0]
+	if !sameFirst || !slices.Contains(orders.Sources, c.source) {
 		c.interrupt()
 		sleep.Wake(c.ordered)
 	}
@@ -194,13 +197,16 @@ func (c *Copier) Run(ctx context.Context) {
 			choice = 0
 		default:
 		}
+		if len(sources) > 0 {
+			choice %= len(sources)
+			c.source = sources[choice]
+		}
 		c.mu.Unlock()
 		if len(sources) == 0 {
 			<-following.Done()
 			continue
 		}
 		began := clock.Now()
-		choice %= len(sources)
 		worthwhile := func(gained clock.Time) bool {
 			now := clock.Now()
 			if gained > began {
