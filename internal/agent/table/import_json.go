@@ -25,8 +25,17 @@ import (
 
 // This file reverses plainValue, which only the program's types make possible: in JSON, text, bytes and a time look alike.
 
-// parseStrictly returns one value, with each number as a json.Number. Unlike package json, it refuses a name that an object has twice.
+// escapes matches a surrogate pair, a surrogate that stands alone, or any other escape.
+var escapes = regexp.MustCompile(`\\(?i:ud[89ab]..\\ud[c-f]..|(ud[89a-f]..)|.)`)
+
+// parseStrictly returns one value, with each number as a json.Number. Unlike package json, it refuses a name that an object has twice,
+// and half of a surrogate pair, which that would replace.
 func parseStrictly(text []byte) (any, error) {
+	for _, match := range escapes.FindAllSubmatch(text, -1) {
+		if match[1] != nil {
+			return nil, fmt.Errorf("%s is only half of a character", match[0])
+		}
+	}
 	in := json.NewDecoder(bytes.NewReader(text))
 	in.UseNumber()
 	value, err := nextJSON(in, 0)

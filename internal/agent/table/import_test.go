@@ -147,6 +147,7 @@ func TestABadLineIsNamedForItsCause(t *testing.T) {
 		`{"key":"` + strings.Repeat("k", 1025) + `","value":{}}`:   "1025 bytes",
 		value(`"Name":"caf` + "\xe9" + `"`):                        "not UTF-8",
 		value(`"Name":"a","Name":"b"`):                             `"Name" twice`,
+		value(`"Name":"\\ud800 \ud83d\uDE00 \udc00"`):              `\udc00 is only half`,
 		value(`"name":"a"`):                                        `no field "name"`,
 		value(`"Count":256`):                                       "the field Count: 256 is no uint8",
 		value(`"Count":1.5`):                                       "1.5 is no uint8",
