@@ -194,7 +194,8 @@ func TestOnlySaturatedGatewaysAreSparedTheirExcess(t *testing.T) {
 		for range requests {
 			for route, path := range routes {
 				response, text := r.send(http.MethodGet, "http://x"+path) //nolint:bodyclose // send has
-				if response.Header.Get("Placewell-Outcome") != "refused" || route > 0 && !strings.HasPrefix(text, "m") {
+				saturated := response.Header.Get("Placewell-Saturated") == "true"
+				if response.Header.Get("Placewell-Outcome") != "refused" || saturated != (route == 0) || route > 0 && !strings.HasPrefix(text, "m") {
 					t.Fatalf("%s got %s: %s", path, response.Status, text)
 				}
 			}
