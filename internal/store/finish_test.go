@@ -2,11 +2,13 @@ package store_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
@@ -169,6 +171,31 @@ func TestOnlyAStoreWhoseEveryShardIsUpgradedTakesDeferredWrites(t *testing.T) {
 	}
 	c.raiseFormat()
 	must.Eventually(t, "the client learns of the format", s.MayDefer)
+}
+
+func TestARetryWaitsForTheAnswerOfAStagedCommit(t *testing.T) {
+	t.Parallel()
+	c := twoShards(t, "", "")
+	s, claim := c.store(), kv.Write{Key: kv.Key{Space: "claims", Name: "k"}}
+	x := &txn{Txn: kv.NewTxn(claim.Key.Slot(), 1), t: t, s: s}
+	claimed, _, err := x.BeginWith(t.Context(), s, claim)
+	must.Pass(t, err)
+	x.Writes = []kv.Write{{Key: claim.Key, If: claimed.Revision, Value: []byte("answer")}}
+	x.deferPut("new", spread(t, "")...)
+	c.network.block(func(from, to string) bool { return from != to && from != clientHost && to != clientHost })
+	must.Pass(t, x.finish())
+	retry := func(ctx context.Context) error {
+		found, _, err := kv.NewTxn(x.Slot, 3).BeginWith(ctx, s, claim)
+		if err == nil && string(found.Value) != "answer" {
+			t.Errorf("the retry found %q", found.Value)
+		}
+		return err
+	}
+	if began, err := time.Now(), retry(t.Context()); !errors.Is(err, kv.ErrBlocked) || time.Since(began) < 4*kv.WoundAfter {
+		t.Errorf("while the commit could not be decided, a retry got %v after %v", err, time.Since(began))
+	}
+	c.network.block(nil)
+	must.Eventually(t, "the retry has the answer", func() bool { return retry(t.Context()) == nil })
 }
 
 func errorOf[T any](_ T, err error) error { return err }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,6 +33,9 @@ type resolver struct {
 
 	mu    sync.Mutex
 	ended []kv.Lock
+	// staged has the commits whose writes some round is looking for, or will. Each that waits for one asks again and
+	// again, which must not add to the load of the slow shard that it waits for.
+	staged map[kv.Txn]bool
 }
 
 // add takes the locks of the transactions that a committed batch has ended.
@@ -41,8 +45,31 @@ func (r *resolver) add(locks []kv.Lock) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	locks = slices.DeleteFunc(locks, func(l kv.Lock) bool { return l.Fate == kv.Staged && r.staged[l.Txn] })
 	r.ended = append(r.ended, locks...)
+	r.noteStaged(locks, true)
 	sleep.Wake(r.due)
+}
+
+// noteStaged needs mu.
+func (r *resolver) noteStaged(locks []kv.Lock, sought bool) {
+	if r.staged == nil {
+		r.staged = map[kv.Txn]bool{}
+	}
+	for _, l := range locks {
+		if l.Fate == kv.Staged && sought {
+			r.staged[l.Txn] = true
+		} else if l.Fate == kv.Staged {
+			delete(r.staged, l.Txn)
+		}
+	}
+}
+
+// end is given the locks of a round that is over.
+func (r *resolver) end(locks []kv.Lock) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.noteStaged(locks, false)
 }
 
 func (r *resolver) take() (locks []kv.Lock) {
@@ -80,6 +107,7 @@ func (s *server) runResolver(ctx context.Context) {
 			ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 			defer cancel()
 			_ = kv.Conclude(ctx, s.peers, locks) // The hunt finds what this leaves.
+			s.resolver.end(locks)
 		})
 	}
 }

@@ -205,10 +205,11 @@ func verify(ctx context.Context, s Store, writes []Lock) error {
 }
 
 // decideStaged has the deciding shards record what became of the staged commits among some locks, given what Resolve has found.
-func decideStaged(ctx context.Context, s Store, locks []Lock, found []Fate) error {
+// It passes over those that are in decided, and adds the others.
+func decideStaged(ctx context.Context, s Store, locks []Lock, found []Fate, decided map[Txn]bool) error {
 	var verdicts []Lock
 	for i, l := range locks {
-		if l.Fate != Staged {
+		if l.Fate != Staged || decided[l.Txn] {
 			continue
 		}
 		if len(verdicts) == 0 || verdicts[len(verdicts)-1].Txn != l.Txn {
@@ -218,7 +219,11 @@ func decideStaged(ctx context.Context, s Store, locks []Lock, found []Fate) erro
 			verdict.Fate = found[i]
 		}
 	}
-	_, err := scatter(ctx, s, StepDecide, slices.DeleteFunc(verdicts, func(l Lock) bool { return !l.hasEnded() }), Lock.home)
+	verdicts = slices.DeleteFunc(verdicts, func(l Lock) bool { return !l.hasEnded() })
+	for _, l := range verdicts {
+		decided[l.Txn] = true
+	}
+	_, err := scatter(ctx, s, StepDecide, verdicts, Lock.home)
 	return err
 }
 

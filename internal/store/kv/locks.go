@@ -15,8 +15,8 @@ import (
 // MaxLocks is the most locks that one step names.
 const MaxLocks = 512
 
-// decideAfter is how long Conclude waits for every shard before it decides the staged commits that it can.
-const decideAfter = 20 * time.Millisecond
+// decideEvery is how often Conclude decides the staged commits that it can, while it waits for some shard.
+const decideEvery = 20 * time.Millisecond
 
 // A Lock is a transaction's intent on a record, or its hold on a counter. With the transaction's own Key, it stands for its row.
 type Lock struct {
@@ -65,12 +65,18 @@ func Resolve(ctx context.Context, s Store, locks []Lock) ([]Fate, error) {
 // Conclude resolves locks of transactions that have ended, and then deletes the decisions whose locks are all
 // gone. It also has those that are Staged decided. The locks of one decision must all be given, one after another.
 func Conclude(ctx context.Context, s Store, locks []Lock) error {
-	answers := &answers{fates: make([]Fate, len(locks))}
-	// A shard that is slow or down must not hold up the staged commits that do not name it.
-	early := time.AfterFunc(decideAfter, func() { _ = decideStaged(ctx, s, locks, answers.soFar()) })
-	err := answers.gather(ctx, s, StepResolve, locks, Lock.place)
-	early.Stop()
-	fates := answers.soFar()
+	answers, gathered, decided := &answers{fates: make([]Fate, len(locks))}, make(chan error, 1), map[Txn]bool{}
+	go func() { gathered <- answers.gather(ctx, s, StepResolve, locks, Lock.place) }()
+	var err error
+	for waiting := true; waiting; {
+		select {
+		case err = <-gathered:
+			waiting = false
+		case <-time.After(decideEvery): // A shard that is slow or down must not hold up the staged commits that do not name it.
+			_ = decideStaged(ctx, s, locks, answers.soFar(), decided)
+		}
+	}
+	fates := answers.fates
 	keep := map[Txn]bool{}
 	for i, l := range locks {
 		if fates[i] == Unheard {
@@ -84,7 +90,7 @@ func Conclude(ctx context.Context, s Store, locks []Lock) error {
 		}
 	}
 	var staged errgroup.Group
-	staged.Go(func() error { return decideStaged(ctx, s, locks, fates) })
+	staged.Go(func() error { return decideStaged(ctx, s, locks, fates, decided) })
 	_, deleteErr := Resolve(ctx, s, decisions)
 	return cmp.Or(err, deleteErr, staged.Wait())
 }

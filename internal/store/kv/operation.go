@@ -129,6 +129,8 @@ func (o *operation) try() (_ Answer, decided bool, _ error) {
 		return Answer{}, false, o.turnElsewhere(answer.Map)
 	case answer.Status == Blocked && o.Txn().ID != 0 && time.Since(o.began) >= MaxLockWait:
 		return Answer{}, false, ErrLongWait
+	case answer.Status == Blocked && o.blocked && o.Step != nil && o.Step.Kind == StepBegin && time.Since(o.began) >= maxClaimWait:
+		return Answer{}, false, ErrBlocked
 	case answer.Status == Blocked:
 		o.blocked = true
 		o.NoteBlocked()

@@ -78,9 +78,9 @@ func (s *Step) NeedsTicket() bool {
 // Defers reports whether s is a Leg.
 func (s *Step) Defers() bool { return s.Kind == StepApply || s.Kind == StepFinish }
 
-// Txn returns the transaction to which r belongs, or the zero Txn.
+// Txn returns the transaction to which r belongs, or the zero Txn. A claim that waits for a lock belongs to none yet.
 func (r *Request) Txn() Txn {
-	if r.Step == nil {
+	if r.Step == nil || r.Step.Kind == StepBegin {
 		return Txn{}
 	}
 	return r.Step.Txn

@@ -18,6 +18,9 @@ const (
 	// MaxLockWait is how long one of its steps waits for a lock. The oldest waiter goes first, so without
 	// this limit a long queue would give every turn to a transaction that has no time left to commit.
 	MaxLockWait = 3 * time.Second
+	// maxClaimWait is how long a retry's claim waits for a staged commit. A longer wait means that a shard is slow, and
+	// a crowd of retries that waited for it would load the others with questions.
+	maxClaimWait = 250 * time.Millisecond
 	// MaxTxnKeys bounds the Keys, Reads and Writes of its Decision together.
 	MaxTxnKeys = 256
 )
