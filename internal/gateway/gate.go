@@ -58,7 +58,14 @@ func (g *Gateway) startTicks(now clock.Time) {
 func (g *Gateway) tickGate() {
 	ticks, readAt := g.readCores(), time.Now()
 	idle, readings := 1.0, 0.0
-	for g.tick(idle < mostIdle) {
+	for {
+		watchful, late := g.tick(idle < mostIdle)
+		if !watchful {
+			return
+		}
+		if late && idle >= mostIdle { // A storm cannot wait for the mean to follow.
+			readings = 0
+		}
 		if time.Sleep(tickEvery); time.Since(readAt) < coresSpan {
 			continue
 		}
@@ -71,7 +78,7 @@ func (g *Gateway) tickGate() {
 	}
 }
 
-func (g *Gateway) tick(saturated bool) (watchful bool) {
+func (g *Gateway) tick(saturated bool) (watchful, late bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := g.config.Now()
@@ -81,5 +88,5 @@ func (g *Gateway) tick(saturated bool) (watchful bool) {
 		g.config.Throttle(1 - g.gate.Answers())
 	}
 	g.ticking = g.gate.Watchful(now)
-	return g.ticking
+	return g.ticking, g.gate.HandshakesLate(now)
 }

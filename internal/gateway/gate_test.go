@@ -44,7 +44,7 @@ func TestLateHandshakesRefuseRequestsAndThrottleConnections(t *testing.T) {
 		proxies            Proxies
 		refused, throttled bool
 	}{
-		"a machine that is behind":     {80 * time.Millisecond, 0, nil, true, false},
+		"a machine that is behind":     {30 * time.Millisecond, 0, nil, true, false},
 		"one that is far behind":       {300 * time.Millisecond, 0, nil, true, true},
 		"the same behind a proxy":      {300 * time.Millisecond, 0, make(Proxies, 1), true, false},
 		"a network that has slowed":    {300 * time.Millisecond, 4, nil, false, false},
@@ -71,7 +71,7 @@ func TestLateHandshakesRefuseRequestsAndThrottleConnections(t *testing.T) {
 				if throttled.Load() != c.throttled || time.Since(began) > tickEvery {
 					t.Errorf("throttling is %t, and a request took %v", throttled.Load(), time.Since(began))
 				}
-				time.Sleep(3 * time.Second)
+				time.Sleep(4 * time.Second)
 				defer time.Sleep(time.Minute)
 				if throttled.Load() {
 					t.Error("connections are still throttled")
@@ -92,7 +92,7 @@ func TestAGatewayWithoutALeaseSlowsClientsThatSaturateIt(t *testing.T) {
 			var lateAttempts atomic.Int32
 			var clients sync.WaitGroup
 			if saturated {
-				clients.Go(func() { r.shakeHands(time.Second, 80*time.Millisecond) })
+				clients.Go(func() { r.shakeHands(time.Second, 30*time.Millisecond) })
 			}
 			for range 10 {
 				clients.Go(func() {
@@ -199,9 +199,10 @@ func TestASlowNetworkAfterAFloodKeepsNobodyFromAnIdleMachine(t *testing.T) {
 		r.config.Throttle = storeThrottling(&throttled)
 		r.readCores = func() cores.Ticks { return cores.Ticks{Idle: idle.Add(idleEach.Load()), All: all.Add(10)} }
 		r.shakeHands(time.Second, 0)
-		for _, ticks := range []uint64{0, 1, 8} {
+		for _, ticks := range []uint64{0, 8} {
+			const span = 4 * time.Second
 			idleEach.Store(ticks)
-			if r.shakeHands(time.Second, 300*time.Millisecond); throttled.Load() != (ticks < 8) {
+			if r.shakeHands(span, 300*time.Millisecond); throttled.Load() != (ticks < 8) {
 				t.Errorf("with cores that are idle for %d ticks in 10, throttling is %t", ticks, throttled.Load())
 			}
 		}

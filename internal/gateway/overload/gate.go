@@ -9,11 +9,13 @@ import (
 
 const (
 	// A machine is behind while at least lateRun handshakes in a row have been over lateHandshake late.
-	lateHandshake, lateRun = 20 * time.Millisecond, 4
+	lateHandshake, lateRun = 10 * time.Millisecond, 4
 	// It is no burst or stall once they have all been over stormHandshake late for stormTime.
 	stormHandshake, stormTime = 40 * time.Millisecond, 50 * time.Millisecond
-	// Beyond floodHandshake, TCP repeats its packets, and refusing no longer lets the machine catch up.
-	floodHandshake = 200 * time.Millisecond
+	// Nor is it once stormDials have been late within stormTime, for which no usual load leaves the clients a reason.
+	stormDials = 32
+	// Beyond floodHandshake, refusing alone does not let the machine catch up.
+	floodHandshake = 150 * time.Millisecond
 
 	// A gateway that has just started may have firstFlight in flight.
 	firstFlight = 128
@@ -44,10 +46,11 @@ type Gate struct {
 	worst     *line // has the longest queue
 
 	// These are of the current run of late handshakes, and of its stormy end.
-	late, stormy         int
-	lastLate             time.Duration
-	stormFrom, lateUntil clock.Time
-	port                 port
+	late, stormy                   int
+	lastLate                       time.Duration
+	rushed                         bool
+	rushFrom, stormFrom, lateUntil clock.Time
+	port                           port
 
 	hurry           spell
 	served, refused meter
@@ -60,7 +63,7 @@ type Gate struct {
 // at once, so that is the machine's queue of packets. Every handshake meets that queue, so one that is prompt shows that there
 // is none. Nor does a queue jump in length from one to the next, as the delay of a poor network does.
 func (g *Gate) NoteHandshake(now clock.Time, late time.Duration) {
-	jumps := (late - g.lastLate).Abs() > max(lateHandshake, late/3, g.lastLate/3)
+	jumps := (late - g.lastLate).Abs() > max(2*lateHandshake, late/3, g.lastLate/3)
 	g.port.dials++
 	if g.lastLate = late; late <= lateHandshake || jumps || now >= g.lateUntil {
 		g.late, g.stormy = 0, 0
@@ -68,27 +71,34 @@ func (g *Gate) NoteHandshake(now clock.Time, late time.Duration) {
 	if late <= lateHandshake {
 		return
 	}
-	g.late++
-	g.lateUntil = now.Add(min(max(late/2, lateHandshake), shortQueue))
+	if g.late++; g.late%stormDials == 1 {
+		g.rushFrom, g.rushed = now, g.late > 1 && now.Sub(g.rushFrom) < stormTime
+	}
+	if g.lateUntil = now.Add(min(max(late/2, 2*lateHandshake), shortQueue)); g.port.halvings > 0 { // Few are let in.
+		g.lateUntil = now.Add(min(late+2*lateHandshake, longQueue/2))
+	}
 	if late <= stormHandshake || g.stormy == 0 {
 		g.stormy, g.stormFrom = 0, now
 	}
-	if g.stormy++; !g.behind(now) || now.Sub(g.stormFrom) < stormTime {
+	if g.stormy++; !g.behind(now) || now.Sub(g.stormFrom) < stormTime && !g.rushed {
 		return
 	}
+	// The handshakes that were ignored come back in clumps, which are no new overload.
+	echo := now < g.port.floodedUntil && !g.hurry.lasts(now) && late < floodHandshake && g.sharedQueue(now) < stormHandshake/2
 	if late > floodHandshake {
-		g.port.flood(now)
+		g.port.flood(now, late)
 	}
-	if now >= g.patientUntil {
+	if now >= g.patientUntil && !echo {
 		g.hurry.begin(now)
 		g.shedUntil[Normal+1] = max(g.shedUntil[Normal+1], g.hurry.until)
 	}
 }
 
-func (g *Gate) handshakesLate(now clock.Time) bool { return g.late >= lateRun && now < g.lateUntil }
+// HandshakesLate reports whether a Tick needs a fresh reading of the cores.
+func (g *Gate) HandshakesLate(now clock.Time) bool { return g.late >= lateRun && now < g.lateUntil }
 
 // behind reports whether the machine needs its CPU for packets. With idle cores, late handshakes are the network's doing.
-func (g *Gate) behind(now clock.Time) bool { return g.saturated && g.handshakesLate(now) }
+func (g *Gate) behind(now clock.Time) bool { return g.saturated && g.HandshakesLate(now) }
 
 // Shedding reports whether requests are being refused.
 func (g *Gate) Shedding(now clock.Time) bool { return now < slices.Max(g.shedUntil[:]) }
@@ -96,7 +106,7 @@ func (g *Gate) Shedding(now clock.Time) bool { return now < slices.Max(g.shedUnt
 // Tight reports whether the gateway is refusing requests while its own machine is short of CPU.
 func (g *Gate) Tight(now clock.Time) bool { return g.saturated && g.Shedding(now) }
 
-func (g *Gate) troubled(now clock.Time) bool { return g.handshakesLate(now) || g.Shedding(now) }
+func (g *Gate) troubled(now clock.Time) bool { return g.HandshakesLate(now) || g.Shedding(now) }
 
 // Watchful reports whether the gate needs a Tick every few milliseconds.
 func (g *Gate) Watchful(now clock.Time) bool {
@@ -127,7 +137,7 @@ func (g *Gate) yields(now clock.Time, p Priority) bool {
 
 // pressed reports whether requests of a higher priority than p are waiting or being refused.
 func (g *Gate) pressed(now clock.Time, p Priority) bool {
-	return g.yields(now, p) || slices.ContainsFunc(g.lines, func(l *line) bool { return l.priority > p })
+	return g.yields(now, p) || slices.ContainsFunc(g.lines, func(l *line) bool { return l.priority > p && now >= l.greedyUntil })
 }
 
 // sheds reports whether a line must shed for the sake of another.

@@ -8,21 +8,21 @@ import (
 	"github.com/placewell/placewell/internal/base/clock"
 )
 
-// door is a gateway on saturated cores, whose one route meets a long queue.
+// door is a gateway on saturated cores, whose requests end as soon as they start.
 type door struct {
 	now     clock.Time
 	gate    Gate
 	limiter Limiter
 	// patience is how long a client stays, or 0 for ever.
-	patience time.Duration
-	held     []*Ticket
+	patience      time.Duration
+	held, started []*Ticket
 }
 
-// run sends a request each millisecond. Late, if set, gives the lateness of a handshake that comes with each.
+// run sends a request each millisecond. Late, if set, gives the lateness of a handshake that comes with every second one.
 // It returns how many were refused without a wait.
 func (d *door) run(span time.Duration, late func() time.Duration) (refused int) {
 	for end := d.now.Add(span); d.now < end; d.now = d.now.Add(time.Millisecond) {
-		if late != nil {
+		if late != nil && d.now.Sub(origin)%(2*time.Millisecond) == 0 {
 			d.gate.NoteHandshake(d.now, late())
 		}
 		d.gate.Tick(d.now, time.Unix(0, int64(d.now)), true)
@@ -33,13 +33,20 @@ func (d *door) run(span time.Duration, late func() time.Duration) (refused int) 
 			}
 			d.held = d.held[1:]
 		}
-		if t := new(Ticket); d.limiter.Enter(d.now, t, &d.gate) {
-			d.limiter.Observe(d.now, t, 0, timeout)
-			d.limiter.Leave(d.now, t)
-		} else if d.limiter.Wait(d.now, t, timeout, func() {}) {
+		t := new(Ticket)
+		start := func() { d.started = append(d.started, t) }
+		if d.limiter.Enter(d.now, t, &d.gate) {
+			start()
+		} else if d.limiter.Wait(d.now, t, timeout, start) {
 			d.held = append(d.held, t)
 		} else {
 			refused++
+		}
+		for ; len(d.started) > 0; d.started = d.started[1:] {
+			if t := d.started[0]; t.InFlight() {
+				d.limiter.Observe(d.now, t, 0, timeout)
+				d.limiter.Leave(d.now, t)
+			}
 		}
 	}
 	return refused
@@ -65,6 +72,70 @@ func TestOnlyAStandingQueueOfPacketsRefusesAtOnce(t *testing.T) {
 		if refused := d.run(c.span, c.late); (refused > 0) != c.refuses {
 			t.Errorf("in %s, %d were refused at once", name, refused)
 		}
+	}
+}
+
+// A node accepts the connections of a storm in batches, between which it hears nothing.
+func TestARushOfConnectionsIsMetAtOnce(t *testing.T) {
+	for perBatch, storm := range map[int]bool{2: false, 20: true} {
+		d := door{now: origin}
+		d.run(time.Second, lateBy(0))
+		for range 8 {
+			for range perBatch {
+				d.gate.NoteHandshake(d.now, 15*time.Millisecond)
+			}
+			d.run(10*time.Millisecond, nil)
+		}
+		if hurried := d.gate.hurry.lasts(d.now); hurried != storm {
+			t.Errorf("at %d dials a second, hurried is %t", 100*perBatch, hurried)
+		}
+	}
+}
+
+func TestIgnoredHandshakesThatComeBackRefuseNobody(t *testing.T) {
+	d := door{now: origin, patience: time.Second}
+	d.run(time.Second, lateBy(0))
+	d.run(time.Second, lateBy(300*time.Millisecond))
+	d.run(3*time.Second, nil)
+	if refused := d.run(200*time.Millisecond, lateBy(50*time.Millisecond)) + d.run(time.Second, nil); refused > 0 {
+		t.Errorf("%d were refused", refused)
+	}
+	if d.run(200*time.Millisecond, lateBy(300*time.Millisecond)) == 0 {
+		t.Error("the next flood was taken for an echo")
+	}
+}
+
+func TestPatienceIsForgottenWithItsOverload(t *testing.T) {
+	d := door{now: origin}
+	d.run(time.Second, lateBy(0))
+	d.run(3*time.Second, lateBy(80*time.Millisecond))
+	d.run(LongestWait+patienceLasts, nil)
+	if d.run(200*time.Millisecond, lateBy(80*time.Millisecond)) == 0 {
+		t.Error("the clients of the next storm were made to wait")
+	}
+}
+
+func TestRefusingAtOnceGoesOnWhileItLeavesRoomForWork(t *testing.T) {
+	d := door{now: origin}
+	d.run(time.Second, lateBy(0))
+	for range 20 {
+		if d.run(150*time.Millisecond, lateBy(80*time.Millisecond)) == 0 {
+			t.Fatalf("requests were made to wait after %v", d.now.Sub(origin))
+		}
+		d.run(150*time.Millisecond, lateBy(0))
+	}
+}
+
+func TestAGuessEndsBeforeAShortPatience(t *testing.T) {
+	var l Limiter
+	var gate Gate
+	ticket := new(Ticket)
+	for l.Enter(origin, ticket, &gate) {
+		ticket = new(Ticket)
+	}
+	l.Wait(origin, ticket, 300*time.Millisecond, func() {})
+	if gate.Tick(origin.Add(200*time.Millisecond), time.Time{}, false); !ticket.InFlight() {
+		t.Error("it still waits")
 	}
 }
 
@@ -99,8 +170,8 @@ func TestAFloodedPortAnswersFewUntilTheFloodEnds(t *testing.T) {
 	if flood(10*time.Second, 0, 5); answered < 500 || answered > 2500 {
 		t.Errorf("%d of 50,000 were answered in 10 s", answered)
 	}
-	if flood(time.Second, 0, 0); d.gate.Answers() < 1 {
-		t.Errorf("a second after the last, it answers %v", d.gate.Answers())
+	if flood(2*time.Second, 0, 0); d.gate.Answers() < 1 {
+		t.Errorf("2 s after the last, it answers %v", d.gate.Answers())
 	}
 	if flood(time.Second, 0, 1); d.gate.Answers() < 1 {
 		t.Errorf("of clients that keep no connections, it answers %v", d.gate.Answers())

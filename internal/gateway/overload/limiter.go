@@ -109,7 +109,7 @@ func (l *Limiter) Enter(now clock.Time, t *Ticket, gate *Gate) bool {
 	if t.arrived, t.line = now, l.hotspots.find(now, t.URL); t.line == nil {
 		t.line = &l.common
 	}
-	t.line.gate, t.line.priority = gate, t.Priority
+	t.line.gate, t.line.priority = gate, min(max(t.Priority, Sheddable), Critical)
 	return t.line.enter(now, t)
 }
 

@@ -56,8 +56,6 @@ type line struct {
 	longest                   time.Duration // wait since then
 }
 
-func (l *line) class() *class { return &classes[min(max(l.priority, Sheddable), Critical)+1] }
-
 // watched is false while the line has no reason to look at a request.
 func (l *line) watched(now clock.Time) bool {
 	return now < l.tightUntil || l.waiters > 0 || l.shut || l.gate != nil && (l.gate.troubled(now) || l.gate.guesses())
@@ -79,7 +77,7 @@ func (l *line) enter(now clock.Time, t *Ticket) bool {
 	l.shedding.arrive(now)
 	l.gate.hurry.arrive(now)
 	l.advance(now)
-	if t.rank = l.callers.rank(now, t); t.rank == greedy {
+	if t.rank = l.callers.rank(now, t, l.window.rate); t.rank == greedy {
 		l.greedyUntil = now.Add(spellTime)
 	}
 	limit, open := l.open(now, t.rank)
@@ -159,8 +157,12 @@ func (l *line) shed(now clock.Time) {
 	if l.shut {
 		return
 	}
+	refused := l.priority
+	if now < l.greedyUntil { // No other line need give way to that caller.
+		refused = Sheddable
+	}
 	if l.shedding.prolong(now); !l.hotspot {
-		l.gate.shedUntil[l.priority+1] = max(l.gate.shedUntil[l.priority+1], l.shedding.until)
+		l.gate.shedUntil[refused+1] = max(l.gate.shedUntil[refused+1], l.shedding.until)
 	}
 }
 
@@ -223,9 +225,10 @@ func (l *line) surplus() int {
 	return l.waiting[greedy].Len()
 }
 
-// crowded reports whether a measured queue keeps more of those waiting than a burst of the usual traffic would.
+// crowded reports whether a measured queue keeps many of those waiting, and far more come than usually do.
 func (l *line) crowded(now clock.Time) bool {
-	return now < l.tightUntil && float64(l.surplus()) > firstFlight/2+l.window.rate && !l.gate.guesses()
+	many := float64(l.surplus()) > firstFlight/2+l.window.rate
+	return many && now < l.tightUntil && l.callers.surges(now, l.callers.asked, l.window.rate) && !l.gate.guesses()
 }
 
 // next returns the waiter that may start now, if any. Modest callers go first, and new requests mostly before retries.

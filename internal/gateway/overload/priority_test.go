@@ -63,6 +63,11 @@ func TestAPriorityOrASingleCustomerCostsNothingWithoutOverload(t *testing.T) {
 		capacity: 2000, gateways: 4, hops: 2, other: 0.5, customers: 20, greedy: true,
 		priorities: [routes]Priority{quickRoute: Critical, otherRoute: Sheddable}, load: always(0.25), crowd: always(0.5), speed: always(1),
 	}
+	stalled := s
+	stalled.speed = during(5, 7, 0, 1)
+	if refused := sum(stalled.run(0, 20)).refused; refused > 0 {
+		t.Errorf("after a stall, %d were refused", refused)
+	}
 	for name, disk := range map[string]func(time.Duration) float64{"a quick disk": nil, "a slow disk": during(5, 15, 400, 0)} {
 		s.disk = disk
 		if all := sum(s.run(0, 20)); all.refused > 0 || disk == nil && (all.waited > all.done/1000 || all.percentile(100) > shortQueue/2) {

@@ -27,16 +27,20 @@ var classes = [...]class{
 	Critical + 1:  {tight: 30 * time.Millisecond, calm: 2 * shortQueue, leeway: 1, bearable: longQueue * 3 / 2},
 }
 
+// classOf takes a greedy caller's requests for sheddable, whatever their route.
+func (l *line) classOf(r rank) *class {
+	if r == greedy {
+		return &classes[Sheddable+1]
+	}
+	return &classes[l.priority+1]
+}
+
 // aim is the queue that a request of that rank accepts.
 func (l *line) aim(now clock.Time, r rank) time.Duration {
-	c := l.class()
+	c := l.classOf(r)
 	aim := c.tight
-	switch {
-	case l.sheds(now):
-	case r != greedy:
+	if !l.sheds(now) {
 		aim = c.calm + l.waited(now)/c.leeway + l.window.work/8
-	default:
-		aim += l.waited(now)/classes[0].leeway + l.window.work/8
 	}
 	if r == modest {
 		aim += aim / 2
@@ -47,7 +51,7 @@ func (l *line) aim(now clock.Time, r rank) time.Duration {
 // limit is the rule of admission: how many may be in flight when a request of that rank starts.
 // It is what keeps the queue at the aim, or what keeps up a part of the usual rate if that is more.
 func (l *line) limit(now clock.Time, r rank) float64 {
-	w, c := &l.window, l.class()
+	w, c := &l.window, l.classOf(r)
 	aim, until, sheds := l.aim(now, r), l.calmUntil, l.sheds(now)
 	if sheds || r == greedy {
 		until = l.tightUntil
@@ -85,7 +89,7 @@ func (l *line) queue(now clock.Time) time.Duration {
 // open reports whether a request may start. A limit under one is kept by resting between
 // requests, since hundreds of gateways with one request each can be too many for the owner of a key.
 func (l *line) open(now clock.Time, r rank) (limit float64, _ bool) {
-	if l.shut || l.priority < Critical && l.gate.behind(now) {
+	if l.shut || (l.priority < Critical || r == greedy) && l.gate.behind(now) {
 		return 0, false
 	}
 	if oldest := l.waiting[r].Front(); l.gate.guesses() && (oldest == nil || !oldest.Value.(*Ticket).impatient(now)) {
@@ -100,7 +104,7 @@ func (l *line) open(now clock.Time, r rank) (limit float64, _ bool) {
 }
 
 func (l *line) observe(now clock.Time, t *Ticket, queued, timeout time.Duration) {
-	w, c := &l.window, l.class()
+	w, c := &l.window, l.classOf(ordinary)
 	if queued < longQueue {
 		if w.queued > LongestWait { // The outage is over, and what is still in flight is stuck in it.
 			l.flight, w.queued = flight{recentFrom: now, olderFrom: now}, w.usual+shortQueue/2
@@ -127,7 +131,7 @@ func (l *line) observe(now clock.Time, t *Ticket, queued, timeout time.Duration)
 	l.gate.noteEnd(now, l)
 	// Lifting a limit lets the whole line in, so a gap in the news must not do it. Gaps are as long as the queue.
 	queue, until := l.queue(now), now.Add(limitLasts+2*w.queued)
-	if queue > c.tight {
+	if queue > c.tight || queue > l.classOf(greedy).tight && now < l.greedyUntil {
 		l.tightUntil = until
 	}
 	if queue > min(c.calm+w.work/4, timeout/4) {
