@@ -107,7 +107,7 @@ func (c *comparison) exempt(subject string) bool {
 
 func (c *comparison) findings() []finding {
 	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(c.ledgers)), func(key string) bool { return c.exempt(c.ledgers[key].pattern) })
-	findings := slices.Concat([]finding{cmp.Or(c.crashes(), c.kills()), c.leak()}, c.tasks())
+	findings := slices.Concat([]finding{cmp.Or(c.crashes(), c.kills())}, c.tasks())
 	for _, s := range []*sign{lost, rejected, slow, redirected} {
 		heaviest, affected := weight(0), 0
 		for _, key := range keys {
@@ -133,6 +133,7 @@ func (c *comparison) findings() []finding {
 			}
 		}
 	}
+	findings = append(findings, c.leak(slices.ContainsFunc(findings, func(f finding) bool { return f.late })))
 	for _, key := range keys {
 		if !slices.ContainsFunc(findings, func(f finding) bool { return f.subject == c.ledgers[key].pattern && f.weight > remarked }) {
 			findings = append(findings, cmp.Or(c.unanswered(key), c.largeLoss(key)))

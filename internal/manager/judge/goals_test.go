@@ -64,6 +64,13 @@ func TestASpellOfCongestionDoesNotHideAFewFailures(t *testing.T) {
 	}, undone(59, "5xx"))
 }
 
+func TestALeakThatHasBegunToHurtIsUndoneSooner(t *testing.T) {
+	verdicts(t, sizes[1:], func(w *world) {
+		growing(0, func(at float64) float64 { return 10 * at })(w)
+		w.failing(15, never, 0.3)
+	}, undone(30, "MiB more"))
+}
+
 // missing has a share of the busy route's requests miss a cache, at a cost in time and CPU.
 func missing(share func(at float64) float64) func(*world) {
 	return build(func(e *effect) { e.misses, e.missDelay, e.missWork = share(e.at), 0.06, 3 }, busy)

@@ -57,8 +57,8 @@ func (g *growth) pace(from, to clock.Time) float64 {
 }
 
 // leak finds memory that goes on growing at one pace, to twice what the old version came to hold. A cache stops
-// near the old one's size, or fills ever more slowly.
-func (c *comparison) leak() finding {
+// near the old one's size, or fills ever more slowly. If requests have begun to suffer, as they do once memory is short, half the time is enough.
+func (c *comparison) leak(suffering bool) finding {
 	g, age := &c.troubles.growth, c.now.Sub(c.began)
 	all, last := g.at(c.now)
 	if c.decided || c.exempt("memory") || all == 0 || c.now.Sub(last) > leakPause {
@@ -67,12 +67,13 @@ func (c *comparison) leak() finding {
 	// The first quarter is left out, since a process reports nothing until it has grown by some tens of MiB.
 	middle := c.began.Add(age * 5 / 8)
 	earlier, later := g.pace(c.began.Add(age/4), middle), g.pace(middle, c.now)
-	f := finding{weight: remarked, subject: "memory", early: true}
+	f := finding{weight: remarked, subject: "memory"}
 	f.text = fmt.Sprintf("its processes have kept %.0f MiB more in %.0f s, where those of version %d kept %d MiB in all",
 		all/mebibyte, age.Seconds(), c.watch.Blue, g.older/mebibyte)
 	most := 2 * float64(g.older)
 	f.open = all+max(later, all/age.Seconds())*(c.watch.Length+overtime-age).Seconds() > most
-	if age >= leakProof && all > most && earlier > 0 && later >= 0.95*earlier {
+	lasted := age >= leakProof || suffering && age >= leakProof/2
+	if lasted && all > most && earlier > 0 && later >= 0.95*earlier {
 		f.weight, f.text = proven, f.text+", and the growth has not slowed"
 	}
 	return f
