@@ -27,7 +27,7 @@ func Logger(ctx context.Context) *slog.Logger { return agent.Logger(ctx) }
 // Draining returns a channel that is closed when open-ended work in ctx's module
 // should finish, because its version has been replaced or its replica is moving.
 // Server-sent events and WebSockets need not watch it: their ctx ends 3 s later.
-// Where many are open, handlers are told one by one, over up to 45 s.
+// Where many such streams are open, each is told in its turn, within 45 s.
 // After a rollback a Resumable module may serve again, and new work gets a new channel.
 func Draining(ctx context.Context) <-chan struct{} { return agent.Draining(ctx) }
 

@@ -96,7 +96,9 @@ func Draining(ctx context.Context) <-chan struct{} {
 	}
 	replica := f.scope.agent.host.Ending(f.at.Node.Module)
 	if w := f.scope.request.exchange; w != nil && w.ending == replica {
-		return f.versionState().farewell(w).Done()
+		if turn := w.farewell.Load(); turn != nil {
+			return (*turn).Done()
+		}
 	}
 	return f.versionState().ending(replica).Done()
 }

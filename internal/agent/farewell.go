@@ -7,7 +7,7 @@ import (
 )
 
 // A client whose stream ends opens another, which costs far more than keeping one. So when a replica is
-// about to stop, its requests are told in waves, over a time that grows with the process's open streams.
+// about to stop, its streams are told in waves, over a time that grows with the process's open streams. Other requests are told at once.
 
 const (
 	waves = 256
@@ -15,19 +15,17 @@ const (
 	timePerStream, longestFarewell = 10 * time.Millisecond, 45 * time.Second
 )
 
-// wave names the requests that are told at one moment.
+// wave names the streams that are told at one moment.
 type wave struct {
 	replica context.Context
 	number  int
 }
 
-// farewell returns a context that is done when it is an HTTP request's turn to finish, once its replica is ending.
-func (e *versionState) farewell(w *response) context.Context {
-	if known := w.farewell.Load(); known != nil {
-		return *known
-	}
-	ending, key := e.ending(w.ending), wave{w.ending, rand.N(waves)}
+// farewell returns a context that is done when it is a stream's turn to finish, once its replica is ending.
+func (e *versionState) farewell(replica context.Context) context.Context {
+	ending, key := e.ending(replica), wave{replica, rand.N(waves)}
 	e.mu.Lock()
+	defer e.mu.Unlock()
 	ctx := e.waves[key]
 	if ctx == nil {
 		var tell context.CancelFunc
@@ -42,7 +40,5 @@ func (e *versionState) farewell(w *response) context.Context {
 			delete(e.waves, key)
 		})
 	}
-	e.mu.Unlock()
-	w.farewell.CompareAndSwap(nil, &ctx)
-	return *w.farewell.Load()
+	return ctx
 }

@@ -19,14 +19,11 @@ func TestStreamsEndOverATimeThatGrowsWithTheirNumber(t *testing.T) {
 			ends := make([]time.Duration, streams)
 			var group sync.WaitGroup
 			for i := range streams {
-				w := &response{ending: context.Background()}
 				e.openStreams.Add(1)
-				told := e.farewell(w)
+				told := e.farewell(context.Background())
 				group.Go(func() {
 					<-told.Done()
-					if ends[i] = time.Since(began); e.farewell(w).Err() == nil {
-						t.Error("a request that asks again must wait again")
-					}
+					ends[i] = time.Since(began)
 				})
 			}
 			e.drain()

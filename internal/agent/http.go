@@ -142,7 +142,7 @@ type response struct {
 	handler http.Handler
 	status  int
 	unhook  func() bool
-	// farewell is set once it has asked when it should finish.
+	// farewell is set once it is open-ended, and says when it should finish.
 	farewell atomic.Pointer[context.Context]
 	span     spans.Span
 	// weight is how many requests it stands for, if it is timed.
@@ -270,7 +270,9 @@ func (w *response) openEnded() {
 	if w.unhook == nil {
 		e := w.scope.versionState()
 		e.openStreams.Add(1)
-		w.unhook = context.AfterFunc(e.farewell(w), func() {
+		turn := e.farewell(w.ending)
+		w.farewell.Store(&turn)
+		w.unhook = context.AfterFunc(turn, func() {
 			time.AfterFunc(streamGrace, func() {
 				w.cutShort.Store(true)
 				w.scope.end()

@@ -28,10 +28,15 @@ func (r *record) noteEach(versions []control.VersionStatus) {
 	}
 }
 
-// mayHave reports whether the holder may have a process of v.
+// mayHave reports whether the holder may have a process of v. One that has named no later version may have spoken before it started v.
 func (r *record) mayHave(v control.Version) bool {
 	_, has := r.said[v]
-	return has || r.said == nil
+	for other := range r.said {
+		if other > v {
+			return has
+		}
+	}
+	return true
 }
 
 // DrainingAlone is Draining without the versions before v.

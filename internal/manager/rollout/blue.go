@@ -247,6 +247,9 @@ func (d *Driver) retiring(now clock.Time, wall time.Time, facts Facts) Action {
 		if action, waits := d.awaitClose(now); waits {
 			return action
 		}
+		for _, v := range s.Departed { // They are gone when blue is, and may be later than it.
+			blue = max(blue, v.Version)
+		}
 		if running := d.Leases.Running(now, blue); len(running) > 0 {
 			return Action{Waiting: fmt.Sprintf("version %d is exiting", blue), Blockers: running}
 		}

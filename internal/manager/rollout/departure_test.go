@@ -170,6 +170,10 @@ func TestABadBuildIsFencedBesideARequestThatItsRollbackHasAdopted(t *testing.T) 
 func TestASilentShardKeepsNoDepartedVersionLeased(t *testing.T) {
 	n := newIncident(t)
 	n.Committed(n.now, n.state.edit(0, func(s *State, _ *Rollout) { s.Departed = []Departure{{Version: 2}, {Version: 3}} }))
+	if asked := n.fenceDeparted(n.now, Facts{}, Action{}).Fence; asked != nil {
+		t.Errorf("%v are refused, though the node may have started them since it spoke", asked)
+	}
+	n.Leases.Heard(control.Status{Machine: control.Machine{Incarnation: 1}, Oldest: 1, Versions: []control.VersionStatus{{Version: 1}, {Version: 4}}})
 	if asked := n.fenceDeparted(n.now, Facts{}, Action{}).Fence; !slices.Equal(asked, []control.Version{2, 3}) {
 		t.Errorf("the other shards are told to refuse %v", asked)
 	}
