@@ -11,6 +11,7 @@ import (
 
 	"github.com/placewell/placewell/internal/trial/counter"
 	"github.com/placewell/placewell/internal/trial/history"
+	"github.com/placewell/placewell/internal/trial/synth"
 	"github.com/placewell/placewell/internal/trial/workload"
 )
 
@@ -199,8 +200,12 @@ func (v Violations) checkFailures(failures []Failure, t *history.Timeline) {
 		}
 		// A bad release fails requests until its rollback, and checkRollouts sees that there is one.
 		meant := func(r history.Rollout) bool {
-			return r.Do == workload.BadRelease && r.Cut != 0 && f.OnPurpose() &&
-				f.Ended >= r.Cut-cutSlack && f.Due <= cmp.Or(r.Undone, history.Never)+cutSlack
+			after := cutSlack
+			if r.How == synth.Leaks { // It starves its machines, which must then recover.
+				after = Recovery
+			}
+			return r.Do == workload.BadRelease && r.Cut != 0 && (f.OnPurpose() || r.How == synth.Leaks) &&
+				f.Ended >= r.Cut-cutSlack && f.Due <= cmp.Or(r.Undone, history.Never)+after
 		}
 		check := NoFailure
 		switch during := DuringFault(t, f.Due, f.Ended); {

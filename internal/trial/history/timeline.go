@@ -58,6 +58,8 @@ const AutoRollback = "auto_rollback"
 // Rollout is one command to deploy or go back.
 type Rollout struct {
 	Do, Schema string
+	// How is what is wrong with a bad release.
+	How string `json:",omitempty"`
 	// Build is the label deployed. It is empty for a rollback.
 	Build string
 	// Version is 0 if the cluster never took the command.

@@ -127,7 +127,7 @@ func (o *Operator) rollback() ([]string, error) {
 func (o *Operator) begin(e workload.Event, build string) (n int, newest uint64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.commands = append(o.commands, history.Rollout{Do: e.Do, Schema: e.Schema, Build: build, Given: time.Since(o.origin)})
+	o.commands = append(o.commands, history.Rollout{Do: e.Do, Schema: e.Schema, How: e.How, Build: build, Given: time.Since(o.origin)})
 	return len(o.commands) - 1, slices.Max(append(slices.Collect(maps.Keys(o.rollouts)), 0))
 }
 
