@@ -8,6 +8,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | **Bugs** | |
 | [bugs](bugs) | One file for each bug: who found it, its cause, its fix and its test |
 | [check-changed-tests](check-changed-tests.md) | A review of the tests that changed after v0.7.0 |
+| [check-proxy](check-proxy.md) | The proxy through deploys, reloads and restarts |
 | [check-older-managers](check-older-managers.md) | What managers with an older log can and cannot destroy |
 | [correctness-costs](correctness-costs.md) | What those fixes cost in time |
 | **The whole** | |
