@@ -96,11 +96,20 @@ func TestAStartGetsMoreAndTheIdleClassMoreStillUntilRequestsQueue(t *testing.T) 
 		expect(t, "in the idle class", m.work(1, time.Minute), 0.12)
 		m.queued *= 3
 		m.work(1, time.Second)
-		expect(t, "while requests queue", m.work(1, 10*time.Second), 0.08)
-		m.held = true
-		m.work(1, 2*time.Second)
-		expect(t, "in an overload", m.work(1, 10*time.Second), 0)
+		expect(t, "while requests queue", m.work(1, 10*time.Second), 0)
 	})
+}
+
+func TestAHypervisorsStallsDoNotStopAStart(t *testing.T) {
+	for stolen, want := range map[float64]float64{0: 0, 0.3: 0.025} {
+		p := policy{cores: 1, hostCores: 1, usualSpare: 1}
+		sample := Sample{Requests: 400, Queued: 8 * time.Second, Idle: 0.25, Stolen: stolen, Starting: true}
+		p.observe(sample, time.Hour, 0)
+		p.usual.requests, p.usual.seconds = 30*p.usual.requests, 30*p.usual.seconds
+		sample.Queued *= 5
+		p.observe(sample, time.Second, 0)
+		expect(t, "while requests queue", p.share(false), want)
+	}
 }
 
 func TestAMachineThatItsHypervisorStallsIsOverloadedOnlyIfItIsFull(t *testing.T) {

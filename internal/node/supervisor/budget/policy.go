@@ -9,7 +9,7 @@ const (
 	// A queue grows as one over the CPU that is spare. So work that takes spareShare of that CPU
 	// makes requests queue about that much longer. A full machine still gives leastShare of itself.
 	spareShare, leastShare = 0.1, 0.02
-	// An operator waits for a version's start, so that gets startingFactor times as much.
+	// An operator waits for a version's start, so that gets startingFactor times spareShare.
 	// Nobody waits for an exit, or for the reserve.
 	startingFactor = 2
 	// Urgent work gets at least urgentShare of the machine, whatever requests feel.
@@ -25,6 +25,8 @@ const (
 
 	// The share falls to nothing as the recent queueing rises from calmRatio to queuedRatio times the usual.
 	calmRatio, queuedRatio = 1.15, 1.6
+	// A machine is taken to stall once its hypervisor withholds stallingSteal of it.
+	stallingSteal = 0.2
 	// Queueing under unfelt is too short to compare.
 	unfelt = time.Millisecond
 	// The recent means are over about recentTime, the usual queueing over usualTime, and the usual spare CPU over spareTime.
@@ -160,10 +162,10 @@ func (p *policy) share(urgent bool) float64 {
 	if p.starting {
 		factor = startingFactor
 	}
-	share := calm * max(factor*spareShare*p.spare()+freed, factor*leastShare)
-	// Queues come and go for many reasons, and the whole fleet waits for a start. Only an overload stops one.
-	if p.starting && p.overloadedFor == 0 {
-		share = max(share, factor*leastShare)
+	share := calm * max(factor*spareShare*p.spare()+freed, leastShare)
+	// A hypervisor's stalls make queues that no pause would shorten, and the whole fleet waits for a start.
+	if p.starting && p.overloadedFor == 0 && p.stolen > stallingSteal {
+		share = max(share, spareShare*p.spare())
 	}
 	// Where most of the CPU is idle, queueing has some other cause, which the new version may cure.
 	share = max(share, (p.spare()-mostlyIdle)/(1-mostlyIdle))
