@@ -177,9 +177,13 @@ var worksForCopy = goroutine.NewInherited[*copyMark]("placewell_copy")
 // KeptContext stops a copy that uses another context than it was given.
 const KeptContext scratch.Cause = "it writes or calls with a context that its module has kept"
 
+// errKeptContext is no refusal, since another try must not follow.
+var errKeptContext = errors.New("a copy of a request may write and call only with the context that it was given")
+
 type copyMark struct {
-	store *scratch.Client
-	ended atomic.Pointer[time.Time]
+	logged atomic.Bool
+	store  *scratch.Client
+	ended  atomic.Pointer[time.Time]
 }
 
 func (m *copyMark) end() { m.ended.Store(new(time.Now())) }
@@ -194,5 +198,8 @@ func refuseCopy(ctx context.Context) error {
 		return nil
 	}
 	(*mark).store.Stop(ctx, KeptContext)
-	return scratch.ErrStopped
+	if !(*mark).logged.Swap(true) { // The copy may have ended, and been tallied.
+		Logger(ctx).Error("the module's declaration as Contained is false", "error", errKeptContext)
+	}
+	return errKeptContext
 }

@@ -2,11 +2,13 @@ package manager
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/manager/mirroring"
 	"github.com/placewell/placewell/internal/manager/quotes"
 	"github.com/placewell/placewell/internal/manager/rollout"
@@ -24,7 +26,7 @@ type mirrorWatch struct {
 }
 
 // tryOnCopies adds the copies' verdict to the facts about a version that is starting, and returns the orders for them.
-func (c *rolloutRunner) tryOnCopies(state *rollout.State, next *placer, machines int, facts *rollout.Facts) *control.Mirror {
+func (c *rolloutRunner) tryOnCopies(state *rollout.State, next *placer, nodes []fleet.Node, facts *rollout.Facts) *control.Mirror {
 	active, old := state.Active(), c.releaseOf(state.Serving.Version)
 	// A build that starts again for a new secret has served, and may rightly answer otherwise.
 	served := active.Rollback || active.Again || state.Restored
@@ -32,8 +34,8 @@ func (c *rolloutRunner) tryOnCopies(state *rollout.State, next *placer, machines
 		return nil
 	}
 	placement := next.placement.Load()
-	known := mirroring.Facts{Runnable: placement != nil && placement.Ready && !facts.Overloaded, Ready: facts.Ready}
-	if time.Since(c.began) > reportsForRates*reportEvery(machines) {
+	known := mirroring.Facts{Runnable: placement != nil && placement.Ready && !facts.Overloaded, Ready: facts.Ready, Crash: crashOf(active.Version, nodes)}
+	if time.Since(c.began) > reportsForRates*reportEvery(len(nodes)) {
 		known.PerSecond = []float64{}
 		for _, route := range c.traffic.Routes(time.Now(), &old.Program) {
 			known.PerSecond = append(known.PerSecond, route.Recent.PerSecond)
@@ -58,6 +60,18 @@ func (c *rolloutRunner) tryOnCopies(state *rollout.State, next *placer, machines
 		facts.Ready, facts.Waiting, facts.Trying = false, verdict.Waiting, true
 	}
 	return verdict.Orders
+}
+
+// crashOf describes an exit of one of a version's processes, or returns "".
+func crashOf(version control.Version, nodes []fleet.Node) string {
+	for _, n := range nodes {
+		for _, p := range n.Find(version).Processes {
+			if p.LastExit != nil {
+				return fmt.Sprintf("On %s: %s", n.Machine.Name, p.LastExit.Cause)
+			}
+		}
+	}
+	return ""
 }
 
 // noteTried returns next with the report on the copies, if it is the state that cuts to their version or drops it for what they showed.

@@ -143,7 +143,7 @@ func (c *rolloutRunner) observe() rollout.Facts {
 		if doubt := c.stores.Doubt(state, newest.release.Program.Tables); doubt != "" && state.Active().Phase == rollout.Starting {
 			facts.Ready, facts.Waiting = false, doubt
 		}
-		c.assigned.mirror = c.tryOnCopies(state, newest, len(snapshot.Nodes), &facts)
+		c.assigned.mirror = c.tryOnCopies(state, newest, snapshot.Nodes, &facts)
 	}
 	return facts
 }

@@ -117,7 +117,7 @@ func TestOnlyWhatRepeatsCountsAsAHangOrAsSlow(t *testing.T) {
 				return http.StatusOK, nil
 			}}, time.Millisecond, 1)
 			tally := after(m, time.Minute)
-			if tally.Compared != 1 || tally.Repeating != 0 || tally.Slow != c.slow || tally.Fields[control.StatusField].Differed != c.differed {
+			if tally.Compared != 1 || tally.Repeating != 0 || tally.Slow != c.slow || tally.Fields[control.AnyField].Differed != c.differed {
 				t.Errorf("%s: the tally is %+v", name, tally)
 			}
 		})

@@ -87,10 +87,13 @@ func Run(ctx context.Context, sample gateway.Sample, from *scratch.Snapshot, tar
 			return Round{}, scratch.Fault
 		}
 	}
+	if results[1].status == statusUnanswered {
+		return Round{Differed: []string{control.NoAnswerField}, id: results[1].id, unanswered: true}, ""
+	}
 	round := compare(results, expected)
-	round.id, round.unanswered = results[1].id, results[1].status == statusUnanswered
+	round.id = results[1].id
 	round.oldTime, round.newTime = max(results[0].took, results[2].took), results[1].took
-	round.slow = round.newTime > 2*round.oldTime+slowMargin && !round.unanswered && !slices.Contains(expected, control.LatencyField)
+	round.slow = round.newTime > 2*round.oldTime+slowMargin && !slices.Contains(expected, control.LatencyField)
 	return round, ""
 }
 

@@ -75,6 +75,8 @@ func (f FieldTally) Add(other FieldTally) FieldTally {
 const (
 	StatusField  = "status"
 	LatencyField = "latency"
+	// NoAnswerField stands for all the others if the new version's process crashes or hangs. It cannot be expected.
+	NoAnswerField = "no answer"
 	// AnyField is tallied for a round in which any other is. A JSON object's names may come from the data, and then none repeats.
 	AnyField = "*"
 )

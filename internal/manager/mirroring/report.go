@@ -34,7 +34,7 @@ func quoted(text string) string { return quotes.Mark(" "+strings.ReplaceAll(text
 
 // culprits returns the fields to name for a route that has failed, without those that lie within another of them.
 func (r *route) culprits() []string {
-	names := slices.DeleteFunc(r.fields(suspect), func(name string) bool { return name == control.AnyField })
+	names := slices.DeleteFunc(r.fields(suspect), func(name string) bool { return name == control.AnyField || name == control.NoAnswerField })
 	if !slices.ContainsFunc(names, func(name string) bool { return r.Fields[name].Samples >= leastSamples }) && len(names) >= leastSamples {
 		return []string{commonParent(names)} // The names come from the data.
 	}
@@ -66,6 +66,9 @@ func (w *Watch) Failed() bool {
 func (w *Watch) failure() string {
 	if !w.Failed() {
 		return ""
+	}
+	if unanswered := w.unanswered(); unanswered != "" {
+		return unanswered
 	}
 	var findings, fields []string
 	routesOf := map[string][]string{}
@@ -103,6 +106,28 @@ func (w *Watch) failure() string {
 	}
 	return fmt.Sprintf("on copies of requests it is not like version %d: %s. If that is meant, deploy it again with %s",
 		w.config.Old.Version, strings.Join(findings, "; "), quoted(strings.Join(flags, " ")))
+}
+
+// unanswered is the failure of a version that has crashed or hung, or else "". A crash loses the copies of other routes too, so the worst comes first.
+func (w *Watch) unanswered() string {
+	lost := func(r route) control.FieldTally { return r.Fields[control.NoAnswerField] }
+	routes := slices.DeleteFunc(slices.Clone(w.routes), func(r route) bool { return lost(r).Samples == 0 })
+	samples := 0
+	for _, r := range routes {
+		samples += lost(r).Samples
+	}
+	if samples < leastSamples {
+		return ""
+	}
+	slices.SortStableFunc(routes, func(a, b route) int { return cmp.Compare(lost(b).Differed*a.Compared, lost(a).Differed*b.Compared) })
+	var findings []string
+	for _, r := range routes[:min(len(routes), mostFindings)] {
+		findings = append(findings, fmt.Sprintf("%s in %d of %d samples, such as request %s", r.pattern, lost(r).Samples, r.Compared, lost(r).Example))
+	}
+	if w.crash == "" {
+		return "it hangs on copies of requests: " + strings.Join(findings, "; ")
+	}
+	return fmt.Sprintf("it crashes on copies of requests, and gave no answer to %s. %s", strings.Join(findings, "; "), w.crash)
 }
 
 // Report says what has been tried and what has not, in one line for each route or group of routes.

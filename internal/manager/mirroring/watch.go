@@ -65,6 +65,8 @@ type Facts struct {
 	PerSecond []float64
 	// Runnable says that every module of the new version has enough replicas, and the fleet room. Ready says that only the watch holds back the cut.
 	Runnable, Ready bool
+	// Crash describes the exit of one of its processes, if any has had one.
+	Crash string
 }
 
 // Verdict is the state of a watch. The version may be cut to unless Waiting or Failed is set.
@@ -83,6 +85,7 @@ type Watch struct {
 	// began is when samples were first ordered, running when their copies were, and failed when those first decided against the version.
 	began, running, failed clock.Time
 	stepped                clock.Time
+	crash                  string
 	orders                 *control.Mirror
 	over                   bool
 }
@@ -188,7 +191,7 @@ func (w *Watch) Step(now clock.Time, facts Facts) Verdict {
 	case !facts.Runnable && w.running != 0:
 		w.running = w.running.Add(now.Sub(w.stepped)) // Its time does not run out meanwhile.
 	}
-	w.stepped = now
+	w.stepped, w.crash = now, cmp.Or(w.crash, facts.Crash)
 	rates, waits := w.rates(now, facts), false
 	for i := range w.routes {
 		r := &w.routes[i]

@@ -277,3 +277,18 @@ func TestTheWatchStandsStillWithoutRoomAndIsOverOnceItHasPassed(t *testing.T) {
 		}
 	}
 }
+
+func TestACrashIsNamedAsOneAndNoFlagIsAdvised(t *testing.T) {
+	lost := func(samples int) control.RouteTally {
+		tally := control.RouteTally{Compared: 20}
+		count(&tally, control.NoAnswerField, control.FieldTally{Differed: 3 * samples, Samples: samples})
+		return tally
+	}
+	w := New(0, Config{Old: shop(1, 2), New: shop(2, 2)})
+	w.Tell(1, control.MirrorTally{Version: 2, Routes: []control.RouteTally{lost(4), lost(19)}})
+	said := w.Step(clock.Time(time.Minute), Facts{Runnable: true, Crash: "On m1: panic: on purpose"}).Failed
+	if !strings.HasPrefix(said, "it crashes on copies of requests, and gave no answer to GET /r1/{id} in 19 of 20") ||
+		!strings.HasSuffix(said, "panic: on purpose") || strings.Contains(said, "--expect-change") {
+		t.Errorf("the verdict is %q", said)
+	}
+}

@@ -1,0 +1,93 @@
+# Trying a release on copies of requests
+
+**Problem.** A cut gives a release all the traffic at once. In a model's trial as a user, a build that underpriced one kind of box was called
+"no worse", and gave 1,311 wrong quotes and 133 wrong bookings in 11 s. The judge cannot see a wrong answer with the status 200, and whatever it
+does see, a customer has seen first. [The manual](../docs/trying-releases.md) describes the result. All figures here are from three cores of a
+shared, busy host.
+
+## The data as it was
+
+A booking's copy must not find the booking already made, and no real request may wait for a copy.
+
+| Option | Verdict |
+| --- | --- |
+| Run the copies first, while the real request waits | Simple, but the wait is in the p99 |
+| Run them afterwards on the present data | A booking with the client's own ID gets 409 from both versions, so nothing is tried |
+| Have the shards keep old values, and read as of an instant | Exact, but it costs every write during a rollout, and needs doing again for PostgreSQL and for slots that move |
+| Have the real request record all that it read | Its copies would put prices and rights that are 10 s old into the caches of a serving process |
+| **Have it record only what its writes replaced, and read the rest now** | Chosen |
+
+What made this small was seeing that the record need not be exact. False alarms come only from copies that see *different* data, and all three
+share one snapshot, which reads each key once. A gap in the record makes all three take another path, which costs coverage and nothing else. So the
+hooks in package table are five lines, and know nothing of riders, combined writes or aborts. A counter is undone by its net amount.
+
+## Where a copy's store lives
+
+| Option | Verdict |
+| --- | --- |
+| In the handler's process | The two versions' processes would each need the snapshot, and a way to send their writes back. The process also holds a real client |
+| Carried in each call and reply | Parallel calls would need their rows and locks merged |
+| **In the node, reached over each call's stream** | Chosen. The node is the one party that both versions share, and it has the writes when the copy ends |
+
+The store is `memory.Store`, so a transaction has its real meaning. Each operation costs a round trip to the node, in all three copies alike.
+
+## Harmless by construction
+
+The first plan was a mark in the context, tested wherever an effect can happen. That is seven places today, and the next feature would add an eighth.
+Instead each part of a copy runs in a *twin*: a new `Agent` that is given the open modules, the router and a scratch store. It has no real store to
+misuse, binds no method of an undeclared module, and has its own state of the version, so it proves no cut. What is added to `Agent` later is absent from a
+twin. That was tested within the hour: deferred writes and copied tables both landed meanwhile. The first needed nothing, and the second one line.
+
+A call pays nothing for this. The twin has its own call graph, in which a site for an undeclared method is never made. The first version put a pointer in
+each request, which moved its allocation into the next size class; a budget test caught that, and the pointer now lies in the metadata of sampled requests.
+
+One way round the twin remains: a module can keep a context of the real agent, from `open` or `Background`. A profiler label marks a copy's goroutines, and the
+real agent refuses them such a context. The mark runs out 5 s after the copy, since a copy may be what starts a module's lazy worker. A module that hands
+a copy's work to an unmarked goroutine, as a batcher does, has made a false declaration, and only `CheckContained` and the test's own assertions can show it.
+
+## The verdict
+
+Old, new, old is Diffy's arrangement. If the versions are alike, the odd copy of a round is the new one a third of the time, whatever the noise is. That
+holds only if the comparison treats the three places alike. The first draft called a key stable if both old copies wrote it, which made a key chosen by a coin count
+against the new version alone. It is now stable if any two wrote it, and a test checks the symmetry.
+
+The study took 1,000 samples in a fixed 30 s, and wanted 10 that differ. Two changes shorten that:
+
+- **A sample that differs is run again** on the same snapshot. A bug repeats and noise does not, so 3 samples give the 10 rounds. The same repeat tells a cold cache from a slow build.
+- **The test is sequential.** 300 samples with no difference pass, which misses a fault in 2% of the requests 0.23% of the time. Any difference raises the goal to 3,000.
+
+Samples are taken while the version starts, so a rare route has 10 s of them at hand.
+
+Wrong guesses:
+
+- Dropping the version at the first decisive field ended after 3 samples, and named one field of several. The watch now goes on for 3 s to list the rest.
+- A sample was tallied when all its rounds had ended. Four rounds of a 2 s request take 24 s, so a wrong price in Larkspur's charters passed. Each round is now tallied as it ends, and slow routes start first.
+- A handler's `103 Early Hints` went down the stream that carries the copy's store. A copy's exchange now has no stream.
+
+## Figures
+
+Larkspur had every module declared, and a fiftieth of its CPU and payloads, so that three cores could carry 4,000 requests a second. 8,000 did not fit.
+
+FIGURES
+
+`go test ./internal/agent/mirror -bench Order -cpu 1` runs an atomic order that does no work of its own, with its gateway and store in the process:
+
+| | CPU, three runs |
+| --- | --- |
+| A request | 323, 354, 395 µs |
+| A request that is sampled | 331, 344, 359 µs |
+| Its three copies, and their comparison | 2,235, 2,407, 2,524 µs |
+
+So a copy costs its request's own work and about 0.45 ms more. At 250,000 requests a second the fleet starts 600 samples a second. Even at 2.4 ms a request, which
+is all that Larkspur's 600 cores have, that is 600 × 3 × 2.85 ms, or 5.1 cores: 0.9% for about 3 s.
+
+**What stands in the way of an unchanged p99.** On a small cluster, 1,800 samples within 14 s are an eighth more requests. At 2,000 requests a second on three cores, in
+four rollouts, the p99 of a quote was 6.6, 7.1, 7.0 and 6.8 ms in the 10 s before the deploy, and 6.0, 13.0, 14.2 and 9.3 ms in the last 10 s of copies. The
+profile is flat: the scratch store is 27%, and the comparison 11%. Leaving out the third copy when the first two agree would save a third, but would hide half of the noise, and
+so need 17 rounds in place of 10. Running the old version's copies in the idle class is not possible, since they share a process with real requests.
+
+## Not done
+
+- `placewell why` shows no differing sample. Keeping bodies for an operator is the one way in which they could leave a node, so only names and request IDs do.
+- A member that is left out when it is zero, and that only the new version then gives, counts as added, and is only listed.
+- A body that is not JSON is one field. So a random ID in it hides every other difference, and a new field of a protobuf is a difference.
