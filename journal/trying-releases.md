@@ -68,7 +68,7 @@ Wrong guesses:
 
 Larkspur had every module declared, and a fiftieth of its CPU and payloads, so that three cores could carry 4,000 requests a second. 8,000 did not fit.
 
-FIGURES
+Figures follow.
 
 `go test ./internal/agent/mirror -bench Order -cpu 1` runs an atomic order that does no work of its own, with its gateway and store in the process:
 
