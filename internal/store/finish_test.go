@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/restore"
 	"github.com/placewell/placewell/internal/transport/pki"
@@ -199,3 +200,34 @@ func TestARetryWaitsForTheAnswerOfAStagedCommit(t *testing.T) {
 }
 
 func errorOf[T any](_ T, err error) error { return err }
+
+// A leavingStore ends a context as a commit's step is sent, and loses that step.
+type leavingStore struct {
+	*kv.Client
+	leave context.CancelFunc
+}
+
+func (s leavingStore) Step(ctx context.Context, w kv.Write, step kv.Step) (kv.Answer, error) {
+	if step.Kind == kv.StepFinish {
+		s.leave()
+		return kv.Answer{}, outcome.Unknown("%w", ctx.Err())
+	}
+	return s.Client.Step(ctx, w, step)
+}
+
+func TestACallerThatLeavesDuringItsCommitFreesItsLocks(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.addShard(1, "")
+	c.raiseFormat()
+	ctx, leave := context.WithCancel(t.Context())
+	x, keys := begin(t, leavingStore{c.client(pki.Process), leave}), spread(t, "")
+	x.put("new", keys[:2]...)
+	x.deferPut("new", keys[2:]...)
+	if committed, _, err := x.Finish(ctx, x.s, &x.Decision); committed || err == nil {
+		t.Fatalf("the commit gave %v, %v", committed, err)
+	}
+	if must.Have(x.Pending(t.Context(), x.s))(t) {
+		t.Error("the transaction is still pending, and so keeps its locks until its time is up")
+	}
+}

@@ -172,10 +172,12 @@ func (t Txn) resume(ctx context.Context, s Store, d *Decision, writes []Lock, re
 	case err == nil && verdict.Fate == Open && unverified == nil:
 		return false, missing, nil
 	}
+	if ended := err == nil && verdict.Fate == Drop; refused || !ended {
+		t.GiveUp(ctx, s, d.AllKeys())
+	}
 	cause := cmp.Or(err, unverified, ErrAborted)
 	// A write that seems to be missing may have been committed and resolved, so only these prove an abort.
 	if refused || err == nil && verdict.Fate == Open {
-		t.GiveUp(ctx, s, d.AllKeys())
 		return false, nil, asRefusal(cause)
 	}
 	return false, nil, outcome.Unknown("%s", cause.Error())
