@@ -238,13 +238,14 @@ func (d *Detector) Failing() bool { return d.failing.diverting }
 // Stuck reports whether the subject has stalled for good, and a restart may cure it: it works in
 // another process, or there is no other, or it has long been stalled everywhere. The last two need a call
 // to have finished in this process, so a cause that restarts do not cure costs each replica only one.
+// An only replica has nobody else to serve for it, so without such a call it merely waits longer.
 func (d *Detector) Stuck() bool {
 	leaking := d.last.Leaked > d.leakedBefore
 	if d.Spinning() && d.last.LeftOut { // the manager has found that few replicas spin
 		return d.last.Leaked > 0
 	}
 	if d.alone {
-		return leaking && d.Stalled()
+		return leaking && d.Stalled() || d.leaksEnough() && d.quiet >= d.last.Timeout+sharedPatience
 	}
 	if d.leaksEverywhere() && d.quiet >= d.last.Timeout+sharedPatience {
 		return true

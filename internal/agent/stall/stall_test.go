@@ -189,10 +189,14 @@ func TestTheOnlyReplicaIsReplacedButNeverRefuses(t *testing.T) {
 	if m.run(time.Minute, 10, forever); m.diverted != 0 || m.stuck <= timeout {
 		t.Errorf("diverted after %v, stuck after %v", m.diverted, m.stuck)
 	}
-	successor := newModel(timeout)
-	successor.alone = true
-	if !successor.run(2*time.Minute, 10, forever).untouched() {
-		t.Error("a successor that never worked is replaced again")
+}
+
+// It may be the successor of one whose fault no restart cures.
+func TestAnOnlyReplicaThatHangsFromItsFirstCallIsReplacedLater(t *testing.T) {
+	m := newModel(timeout)
+	m.alone = true
+	if m.run(3*time.Minute, 10, forever); m.diverted != 0 || m.stuck != timeout+sharedPatience {
+		t.Errorf("diverted after %v, stuck after %v", m.diverted, m.stuck)
 	}
 }
 
