@@ -103,7 +103,11 @@ func (p *Planner) seek(model *layout.Model, current layout.Layout, first bool, r
 	r := &p.review
 	price := changePrice(model, current, horizon) * math.Exp2(float64(r.deadEnds))
 	goal := search.Goal{Current: current, Earlier: r.offer.target, ChangePrice: price, Effort: r.effort, Thorough: thorough, Rest: rest}
-	found, reachable := p.quote(model, current, search.Improve(model, goal, p.random), max(price, changePrice(model, current, swapHorizon)))
+	searchers := 1
+	if thorough && !saturated {
+		searchers = p.controls.Searchers
+	}
+	found, reachable := p.quote(model, current, search.BestOf(searchers, model, goal, p.random), max(price, changePrice(model, current, swapHorizon)))
 	if reachable {
 		r.offer, r.deadEnds = found, 0
 		return

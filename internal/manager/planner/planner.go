@@ -61,6 +61,8 @@ type Controls struct {
 	// Rest, if set, is called between the steps of a routine search, which no overload
 	// or change of traffic has prompted. It may sleep, and changes no result.
 	Rest func()
+	// Searchers is how many thorough searches may run side by side, each on a core. 0 means 1.
+	Searchers int
 }
 
 // Planner places one version. It is not safe for concurrent use, and a Step may

@@ -32,14 +32,19 @@ func onPackets(w *workload.Workload, machines int, seed uint64, spread float64) 
 }
 
 // warmUp raises the load as the rig does, and returns the mean of the last 20 seconds.
-func warmUp(t testing.TB, c *simulate.Cluster) (mean simulate.Second) {
-	const seconds = 20
+func warmUp(t testing.TB, c *simulate.Cluster) simulate.Second {
 	rate := c.Rate
 	c.Rate = 0.15 * rate
 	serve(t, c, 30*time.Second).Rate = 0.5 * rate
 	c.Run(15 * time.Second)
 	c.Rate = rate
 	c.Run(15 * time.Second)
+	return meanSecond(c)
+}
+
+// meanSecond runs c for 20 seconds, and returns their mean.
+func meanSecond(c *simulate.Cluster) (mean simulate.Second) {
+	const seconds = 20
 	mean.Remote, mean.RouteHops = []float64{0}, []float64{0}
 	for range seconds {
 		c.Run(time.Second)

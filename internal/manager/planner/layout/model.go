@@ -101,6 +101,13 @@ func NewModel(rules *Rules, traffic *Traffic) *Model {
 	return m
 }
 
+// Fork returns a model like m, for another goroutine.
+func (m *Model) Fork() *Model {
+	fork := NewModel(m.Rules, m.Traffic)
+	fork.Allowance, fork.Received, fork.use = m.Allowance, m.Received, m.use
+	return fork
+}
+
 // Cost returns what l's remote calls and gateway hops cost when every call goes
 // to its cheapest target. Every module must be in l.
 func (m *Model) Cost(l Layout) float64 {

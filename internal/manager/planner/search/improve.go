@@ -61,19 +61,7 @@ func Improve(model *layout.Model, goal Goal, random *rand.Rand) layout.Layout {
 		effort, heats = thorough*effort, []float64{1, 1, 1, 1, 1, 1, 0.3, 0.3, 0.1, 0.1}
 	}
 	near := Options{Effort: effort / 16, Heat: 0.01, Current: goal.Current, ChangePrice: goal.ChangePrice, Rest: goal.Rest}
-	judge := newAnnealer(model, near, random)
-	cheapest := func(cost func(layout.Layout) float64, layouts ...layout.Layout) (best layout.Layout) {
-		least := math.Inf(1)
-		for _, judge.draft = range layouts {
-			if len(judge.draft) == 0 {
-				continue
-			}
-			if total := cost(judge.draft) + judge.changeCost(); total < least {
-				best, least = judge.draft, total
-			}
-		}
-		return best
-	}
+	cheapest := newAnnealer(model, near, random).cheapest
 	known := cheapest(model.Score, goal.Current, goal.Earlier)
 	best := cheapest(model.Estimate, known, Anneal(model, known, near, random))
 	for _, heat := range heats {
@@ -90,6 +78,20 @@ func Improve(model *layout.Model, goal Goal, random *rand.Rand) layout.Layout {
 		for _, heat := range heats[:len(heats)/2] {
 			near.Effort, near.Heat = 2*effort/float64(len(heats)), heat
 			best = cheapest(model.Score, best, Anneal(model, best, near, random))
+		}
+	}
+	return best
+}
+
+// cheapest returns the layout with the least cost, the price of change included. It ignores empty ones.
+func (a *annealer) cheapest(cost func(layout.Layout) float64, layouts ...layout.Layout) (best layout.Layout) {
+	least := math.Inf(1)
+	for _, a.draft = range layouts {
+		if len(a.draft) == 0 {
+			continue
+		}
+		if total := cost(a.draft) + a.changeCost(); total < least {
+			best, least = a.draft, total
 		}
 	}
 	return best

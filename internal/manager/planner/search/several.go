@@ -1,0 +1,33 @@
+package search
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/placewell/placewell/internal/manager/planner/layout"
+)
+
+// BestOf makes n independent calls of Improve side by side, and returns the best result. A search ends in one
+// of many valleys, and on a nearly full fleet their depths differ by a tenth. A longer one seldom leaves its valley.
+func BestOf(n int, model *layout.Model, goal Goal, random *rand.Rand) layout.Layout {
+	if n <= 1 {
+		return Improve(model, goal, random)
+	}
+	found, panics := make([]layout.Layout, n), make([]any, n)
+	var searches sync.WaitGroup
+	for i := range found {
+		model, random := model.Fork(), rand.New(rand.NewPCG(random.Uint64(), 0))
+		searches.Go(func() {
+			defer func() { panics[i] = recover() }()
+			found[i] = Improve(model, goal, random)
+		})
+	}
+	searches.Wait()
+	// The manager survives a panic only on the planner's own goroutine.
+	if i := slices.IndexFunc(panics, func(p any) bool { return p != nil }); i >= 0 {
+		panic(panics[i])
+	}
+	judge := newAnnealer(model, Options{Current: goal.Current.Alike(), ChangePrice: goal.ChangePrice}, random)
+	return judge.cheapest(model.Score, found...)
+}
