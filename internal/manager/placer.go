@@ -11,6 +11,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/base/pace"
+	"github.com/placewell/placewell/internal/base/processor"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/cluster/notice"
@@ -29,6 +30,8 @@ const (
 	logProfileEvery = time.Minute
 	// reportQueue bounds the reports that wait for a planner. The rest are lost.
 	reportQueue = 2048
+	// A thorough search takes half of the manager's cores, up to mostSearchers.
+	mostSearchers = 4
 )
 
 // A placer runs the planner of one version, on a goroutine of its own.
@@ -122,6 +125,9 @@ func (r *leaderState) startPlacer(release *control.Release, blue *placer) *place
 	r.jobs.Go(func() {
 		if from == nil && blue != nil {
 			blue.ask(func(plan *planner.Planner) { from = plan.State() })
+			if active := rollouts.Active(); active.Version == release.Version && active.Rollback {
+				from = from.ForRollback()
+			}
 		}
 		if p.planner = planner.New(release, from); unplanned {
 			p.assumeExpected(rollouts)
@@ -208,6 +214,7 @@ func (p *placer) step() time.Duration {
 	asked := planner.Controls{
 		Frozen: controls.Frozen || p.release.Version < rollouts.Serving.Version, Rollout: heldByRollout(rollouts, p.release.Version, snapshot.Nodes),
 		Apart: controls.Apart, Lease: lease.Stretch(rollouts.Lease), Silent: silences(p.release, snapshot), Rest: rest,
+		Searchers: min(processor.Allowed()/2, mostSearchers),
 	}
 	machines := placeable(p.release, p.release.Version <= rollouts.Serving.Version, snapshot, controls, r.evacuation.Load().Withheld)
 	var plan control.Plan

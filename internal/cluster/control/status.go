@@ -130,6 +130,8 @@ type ProcessStatus struct {
 	FailedStarts int `cbor:",omitempty"`
 	// OutsideKills counts the crashes in which the process was killed neither by the node nor for lack of memory. The node fills it in too.
 	OutsideKills int `cbor:",omitempty"`
+	// Outgrown is set by the node if it has killed the process because its modules, which were to start Together, held too much. That is no crash.
+	Outgrown bool `cbor:",omitempty"`
 	// Replacing is set by the node from the order to replace a process until its successor runs.
 	Replacing bool `cbor:",omitempty"`
 

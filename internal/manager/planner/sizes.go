@@ -21,6 +21,8 @@ type sizes struct {
 	doubt           int64
 	// trusting is set while modules without a size are taken to hold their hints, and start together.
 	trusting bool
+	// peaks is set if a process outgrew its limit while they did, in this version or an earlier one.
+	peaks bool
 }
 
 // measure takes in a replica's size, and reports whether the module's has changed.

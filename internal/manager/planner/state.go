@@ -33,6 +33,8 @@ type State struct {
 	Profile  profile.Saved
 	// Doubt is the bytes by which each module's Memory is taken to be too high.
 	Doubt int64
+	// Peaks says that the modules take too much memory while they open for their sizes to be trusted.
+	Peaks bool `cbor:",omitempty" json:",omitempty"`
 	// Speeds gives the machines' speeds, by name. One that is not listed has 1.
 	Speeds map[string]float64
 	// Copies gives, by machine, the copies that count against replica limits, wherever
@@ -71,7 +73,7 @@ type KindState struct {
 // State returns what is worth keeping. Log it when Revision has changed.
 func (p *Planner) State() *State {
 	s := &State{Format: stateFormat, Version: p.version, Informed: p.informed, Profile: p.profile.Save(), Doubt: p.doubt}
-	s.Regrouping = p.migration.optional()
+	s.Regrouping, s.Peaks = p.migration.optional(), p.peaksWhileOpening()
 	for m, module := range p.rules.Modules {
 		s.Modules = append(s.Modules, ModuleState{
 			Name: module.Name, Memory: p.measured[m], StartSeconds: module.Start, Hint: p.hints[m],
@@ -146,6 +148,7 @@ func (p *Planner) load(s *State) {
 		return
 	}
 	same := s.Version == p.version
+	p.peaks = s.Peaks
 	p.profile.Load(s.Profile)
 	p.informed, p.speeds, p.resumed = s.Informed, s.Speeds, same && s.Unplaced
 	now := make([]int, len(s.Modules))

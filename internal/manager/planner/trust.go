@@ -22,9 +22,29 @@ const (
 	heapTolerance, leastTolerance = 50, 8 << 20
 )
 
-// mayTrust reports whether every module has an earlier size, and the build can report a heap.
+// mayTrust reports whether every module has an earlier size, the build can report a heap, and the modules can open together.
 func (p *Planner) mayTrust() bool {
-	return p.program.Release >= release.Current && !slices.Contains(p.hints, 0)
+	return p.program.Release >= release.Current && !slices.Contains(p.hints, 0) && !p.peaks
+}
+
+// peaksWhileOpening reports whether memory ran out on trust although no module has grown. It would do so again for the next version.
+func (p *Planner) peaksWhileOpening() bool {
+	for module, hint := range p.hints {
+		if float64(p.measured[module]) > regrowth*float64(hint)+noise {
+			return false
+		}
+	}
+	return p.peaks
+}
+
+// ForRollback returns the state with the sizes of the version before, which are the likelier ones for a build that has served earlier.
+func (s *State) ForRollback() *State {
+	back := *s
+	back.Modules = slices.Clone(s.Modules)
+	for i, module := range s.Modules {
+		back.Modules[i].Memory = cmp.Or(module.Hint, module.Memory)
+	}
+	return &back
 }
 
 // likelyMemory returns what some modules hold, going by the last version for those without a size.
@@ -62,8 +82,9 @@ func (p *Planner) checkHeap(m *machine, process *control.ProcessStatus, running 
 	}
 	likely := p.likelyMemory(running)
 	switch {
-	case process.Crashes > process.Exits+process.OutsideKills+process.FailedStarts:
+	case process.Outgrown || process.Crashes > process.Exits+process.OutsideKills+process.FailedStarts:
 		p.distrust("a process on %s ran out of memory", m.Name)
+		p.peaks = process.Outgrown
 	case process.Heap == 0 || running.And(p.unsized).Empty():
 	case max(process.Heap-likely, likely-process.Heap) > m.tolerance():
 		p.distrust("the modules on %s hold %d MiB, where the last version's held %d", m.Name, process.Heap>>20, likely>>20)

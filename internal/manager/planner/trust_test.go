@@ -1,6 +1,7 @@
 package planner_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager/planner/simulate"
+	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/internal/trial/workload"
 )
 
@@ -68,11 +70,45 @@ func TestAProcessThatRunsOutOfMemoryEndsTheTrust(t *testing.T) {
 	if c.Run(time.Second); !startsTogether(c) {
 		t.Fatal("the sizes were not trusted")
 	}
-	c.Machines[3].Processes[0].Crashes = 1
+	c.Machines[3].Processes[0].Outgrown = true
 	if c.Run(simulate.Tick); startsTogether(c) {
 		t.Error("modules still start together")
 	}
-	serve(t, c, 0)
+	serve(t, c, 0).Deploy(larkspur(t), throughLog(t, c.Planner.State()))
+	if c.Run(time.Second); startsTogether(c) {
+		t.Error("no module had grown, and yet the next version tries again")
+	}
+}
+
+// onOneMachine returns a cluster that has served Larkspur, and then a version with an edit.
+func onOneMachine(t *testing.T, edit func(network, booking *workload.Module)) *simulate.Cluster {
+	roomy := func(w *workload.Workload) { w.Machine.ModuleMemoryMiB = 8000 }
+	c := newCluster(edited(t, roomy), 1, 1)
+	c.Rate = 0
+	serve(t, c, 0).Deploy(edited(t, func(w *workload.Workload) {
+		roomy(w)
+		edit(w.Modules[moduleIndex(c, "network")], w.Modules[moduleIndex(c, "booking")])
+	}), throughLog(t, c.Planner.State()))
+	return serve(t, c, 0)
+}
+
+func TestARollbackTrustsTheSizesOfTheVersionBefore(t *testing.T) {
+	t.Parallel()
+	c := onOneMachine(t, func(network, _ *workload.Module) { network.MemoryMiB = 20 })
+	c.Deploy(larkspur(t), throughLog(t, c.Planner.State().ForRollback()))
+	if starts := serve(t, c, 0).Planner.Summary().Starts.Initial; starts != uint64(len(c.Workload.Modules)) {
+		t.Errorf("there were %d starts, after %q", starts, c.Planner.TakeNotes())
+	}
+}
+
+func TestModulesThatSwapTheirSizesAreMeasured(t *testing.T) {
+	t.Parallel()
+	c := onOneMachine(t, func(a, b *workload.Module) { a.MemoryMiB, b.MemoryMiB = b.MemoryMiB, a.MemoryMiB })
+	var wrong error
+	if known := c.Planner.State().Modules[moduleIndex(c, "booking")].Memory >> 20; known != 620 {
+		wrong = fmt.Errorf("a module of 620 MiB is taken to hold %d", known)
+	}
+	knownbug.Expect(t, "swapped-sizes-are-trusted", wrong)
 }
 
 func TestABuildOfThePreviousReleaseIsMeasured(t *testing.T) {

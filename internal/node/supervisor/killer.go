@@ -106,7 +106,8 @@ func (s *Supervisor) guardTrust() {
 		}
 		for _, sl := range v.slots {
 			if sl.process != nil && !sl.process.killedByNode.Load() {
-				slog.Warn("killing a process whose modules hold more than in the last version", "version", v.number.Load(), "slot", sl.name)
+				slog.Info("ending a process whose modules hold too much when they open together", "version", v.number.Load(), "slot", sl.name)
+				sl.process.outgrown = true
 				sl.process.kill()
 			}
 		}

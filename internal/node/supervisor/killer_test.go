@@ -59,8 +59,8 @@ func TestModulesThatStartTogetherAreKilledOnceTheyHoldMoreThanAVersionMay(t *tes
 	}
 	green.Slots = []control.Slot{{Name: "main", Modules: []int{hoarder, spinner}, Together: true}}
 	f.order(blue, green)
-	if killed := f.await(2, func(p control.ProcessStatus) bool { return p.Crashes > 0 }); killed.Exits+killed.OutsideKills > 0 {
-		t.Errorf("the planner would not take it for a lack of memory: %+v", killed)
+	if killed := f.await(2, func(p control.ProcessStatus) bool { return p.Outgrown }); killed.Crashes > 0 || killed.Problem != "" {
+		t.Errorf("it counts as a crash: %+v", killed)
 	}
 	if after := f.await(1, running(1)); after.Crashes > 0 {
 		t.Errorf("blue was killed too: %+v", after)

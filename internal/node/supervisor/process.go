@@ -47,6 +47,8 @@ type process struct {
 	hurried bool
 	// crowdedOut is set, under the same mutex, once it has been killed to leave memory for another version.
 	crowdedOut bool
+	// outgrown is the same for a process that held too much while its sizes were trusted.
+	outgrown bool
 	// vacated is sent why the process gave up its slot, or nil if it was replaced.
 	vacated chan error
 	// askedToStop sends the one SIGTERM. A second would end the process at once, without its Close.

@@ -21,6 +21,8 @@ const (
 	servedBackoff = 400 * time.Millisecond
 	// A process that has run for steadyAfter is restarted without a wait again.
 	steadyAfter = 30 * time.Second
+	// outgrownPause is the planner's time to give other orders for a process that has outgrown its trusted sizes.
+	outgrownPause = time.Second
 )
 
 // slot is a place for one process, which is restarted until the slot is dropped.
@@ -50,6 +52,8 @@ type slot struct {
 	replacing bool
 	// doubted is set while the process gets no lease, since a module of it may have been started elsewhere.
 	doubted bool
+	// outgrown is set once a process has been killed for holding more than its trusted sizes.
+	outgrown bool
 	// reassigned holds a token when the slot's modules have changed, which may have cured it.
 	reassigned chan struct{}
 	ctx        context.Context // ends when it is dropped
@@ -86,6 +90,10 @@ func (s *Supervisor) keepRunning(ctx context.Context, sl *slot, binary, hash str
 			backoff.Reset()
 			continue
 		}
+		if errors.Is(err, errOutgrown) {
+			sleep.AtMost(ctx, outgrownPause, sl.reassigned)
+			continue
+		}
 		slog.Error("a process has crashed", "version", version(), "slot", sl.name, "cause", err)
 		s.change(func() {
 			sl.crashes++
@@ -117,6 +125,7 @@ func (s *Supervisor) keepRunning(ctx context.Context, sl *slot, binary, hash str
 var (
 	errCannotStart = errors.New("cannot start the binary")
 	errNoRoom      = errors.New("the node killed the process, since the host has no memory for it beside the serving version; lower --module-memory-mib")
+	errOutgrown    = errors.New("its modules hold more than their trusted sizes")
 	errOutsideKill = errors.New("and not for lack of memory")
 )
 
@@ -151,6 +160,8 @@ func (s *Supervisor) reap(sl *slot, p *process, cause error) {
 	case p.replaced:
 		cause = nil
 	case sl.ctx.Err() != nil:
+	case p.outgrown:
+		cause, sl.outgrown = errOutgrown, true
 	case p.crowdedOut:
 		cause = errNoRoom
 	case s.killedFromOutside(p):
@@ -201,7 +212,7 @@ func (s *Supervisor) slotStatus(sl *slot) control.ProcessStatus {
 	}
 	status.Slot, status.Crashes, status.Exits, status.LastExit = sl.name, sl.crashes, sl.exits, sl.lastExit
 	status.FailedStarts, status.OutsideKills = sl.failedStarts, sl.outsideKills
-	status.LastCrash = sl.lastCrash
+	status.LastCrash, status.Outgrown = sl.lastCrash, sl.outgrown && sl.wanted.Together
 	status.Sick, status.Replacing = s.sickness(sl), sl.replacing
 	return status
 }
