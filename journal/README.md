@@ -29,6 +29,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [request-account](request-account.md) | A request's CPU and packets by purpose, beside the floor's |
 | [single-processor](single-processor.md) | Why a process with light work keeps one processor |
 | [rollout-phases](rollout-phases.md) | What each phase of a rollout costs |
+| [rollout-speed](rollout-speed.md) | Where a rollout's time goes, starting modules on trusted sizes, and what requests feel |
 | [idle-class](idle-class.md) | A rollout in the kernel's idle class, and its cost on a large fleet |
 | [zone-placement](zone-placement.md) | Keeping calls in their zone |
 | [zone-faults](zone-faults.md) | How work leaves a cut-off or lossy zone, and returns |
@@ -124,6 +125,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [placement-moves](placement-moves.md) | When and how to move |
 | [placement-cold-start](placement-cold-start.md) | Placing a program that has never run |
 | [placement-pulses](placement-pulses.md) | A load in pulses, and eight nearly full machines |
+| [placement-luck](placement-luck.md) | Why one workload ended in different layouts, and the least round trips of a booking |
 | [placement-speeds](placement-speeds.md) | Unequal machines, and balance on a full fleet |
 | [saved-traffic](saved-traffic.md) | A new cluster's first regrouping, saved traffic, and a first layout under two leaders |
 | **Replication and the store** | |
@@ -191,7 +193,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [fast-checks](fast-checks.md) | The checks side by side, the managers' tests in simulated time, and tests that failed now and then |
 | [check-errors](check-errors.md), [check-records](check-records.md), [check-store](check-store.md), [check-groups](check-groups.md), [check-promises](check-promises.md), [check-faults](check-faults.md), [check-callers-and-settings](check-callers-and-settings.md) | Model-labelled attempts to break each rule of v0.7.0 |
 | [check-backup](check-backup.md), [check-moves](check-moves.md), [check-overload](check-overload.md), [check-path](check-path.md), [check-rollouts](check-rollouts.md), [check-transactions-in-programs](check-transactions-in-programs.md), [check-transactions-in-the-store](check-transactions-in-the-store.md), [check-zones](check-zones.md) | Model-labelled attempts to break the new features of v0.7.0 |
-| [check-handshakes](check-handshakes.md), [check-idle-class](check-idle-class.md), [check-indexes](check-indexes.md), [check-manual](check-manual.md), [check-tasks](check-tasks.md), [check-writes](check-writes.md) | The same for tasks, indexes, the manual and the later work on speed |
+| [check-handshakes](check-handshakes.md), [check-idle-class](check-idle-class.md), [check-indexes](check-indexes.md), [check-manual](check-manual.md), [check-secrets](check-secrets.md), [check-tasks](check-tasks.md), [check-writes](check-writes.md) | The same for tasks, indexes, the manual and the later work on speed |
 | [check-meetings](check-meetings.md) | Where transactions, counters, tasks and indexes meet moves and restores, and where the changes of v0.9.0 meet each other |
 | [check-cases](check-cases.md) | A model-labelled run of every script that shows a former bug |
 | [promises](promises.md) | A model-labelled list of the promises of v0.7.0 |
