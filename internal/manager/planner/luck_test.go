@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/placewell/placewell/internal/manager/planner/search"
 	"github.com/placewell/placewell/internal/manager/planner/simulate"
 )
 
@@ -56,5 +57,19 @@ func BenchmarkLuck(b *testing.B) {
 			fmt.Printf(" %.4g, %.4g, %.4g |", slices.Min(column), mean, slices.Max(column))
 		}
 		fmt.Println()
+	}
+}
+
+func TestSearchesSideBySideGiveTheBestOfTheirResults(t *testing.T) {
+	t.Parallel()
+	const searches = 4
+	model, current := instance(t, larkspur(t), 8)
+	goal, seeds := search.Goal{Current: current, Effort: quick / 4}, seeded(1)
+	var scores []float64
+	for range searches {
+		scores = append(scores, model.Score(search.Improve(model, goal, seeded(seeds.Uint64()))))
+	}
+	if got := model.Score(search.BestOf(searches, model, goal, seeded(1))); got != slices.Min(scores) || got == slices.Max(scores) {
+		t.Errorf("the score is %v, and those of the searches alone are %v", got, scores)
 	}
 }
