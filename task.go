@@ -47,7 +47,7 @@ func (c TaskContract[A]) Name() string { return c.method.Name }
 // Send stores a task, which runs as a new request on the version that serves when it is due. That is now, unless an
 // option says otherwise. In a transaction Send returns at once, and the task exists only if that commits.
 //
-// A task that sends another must give it the option Named, unless it is Atomic and sends it in its own transaction.
+// A task that sends several with equal arguments must tell them apart with Named, unless it is Atomic and sends them in its own transaction.
 //
 // An error that matches ErrUnknown means that the task may have been stored, once. After any other, it was not.
 func (c TaskContract[A]) Send(ctx context.Context, arg A, options ...SendOption) error {
@@ -83,7 +83,7 @@ func At(t time.Time) SendOption {
 	return SendOption{due: func(time.Time) time.Time { return t }}
 }
 
-// Named says which piece of its sender's work a task is, such as "instalment 3". The name must not be empty.
+// Named says which piece of its sender's work a task is, such as "instalment 3", where the argument does not.
 // If a later attempt of the sender gives the same name, kind and argument, it means the same task, and that gets the same TaskID.
 // One attempt cannot send two such tasks. The name has no effect when a request or a job sends the task.
 func Named(name string) SendOption { return SendOption{name: name} }

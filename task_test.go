@@ -76,7 +76,7 @@ func TestTasksRunAtTheirTime(t *testing.T) {
 	var seen notebook
 	placewelltest.Run(t, errands(func(ctx context.Context, arg string) error {
 		if arg == "hour" {
-			return errors.Join(seen.note(ctx, arg), errand.Send(ctx, "chained", placewell.After(time.Hour), placewell.Named("next")))
+			return errors.Join(seen.note(ctx, arg), errand.Send(ctx, "chained", placewell.After(time.Hour)))
 		}
 		return seen.note(ctx, arg)
 	}), func(t *testing.T, p *placewelltest.Program) {
