@@ -32,3 +32,50 @@ costs, which processes already sample for the planner and for `placewell latency
 | A dependency that fails 0.3 s after the cut | The number of requests that went well first. | Rolling back, and forward again if the old build fails too: a bad build that had spoiled the data would be deployed again. Restarting one process to see whether it serves again would tell the two apart, and is not built. |
 
 Builds that are slower only in the store, by under 100 ms, are missed. The store's time drifted threefold in the trace, and has no control. Counting operations would give one.
+
+## Results
+
+**In the simulation the goals hold, and on real processes the goal for bad builds is missed.** The goals were 18 of 20 bad builds stopped within 60 s, and at most 1 of 100 good builds rejected.
+
+### Simulated
+
+The model drives the real judge with 20 machines at 8,000 requests a second, and 600 at 250,000. All hosts share a drift of 15% a minute, and stall about once a second. The limits were chosen on the first 30 of these 50 seeds, so the figures are optimistic.
+
+    go test ./internal/manager/judge -v -seeds 50 -run 'NineInTen|AtMostOne'
+
+| Build | Undone, of 100 | Median time |
+| --- | --- | --- |
+| 0.2% of a route fails | 96 | 5 s |
+| 1% of a route fails | 96 | 5 s |
+| Twice the latency, on all routes | 100 | 12 to 16 s |
+| Twice the latency, on a route of 5 ms | 99 | 20 s |
+| 30% more CPU in its processes | 90 | 20 s |
+| A leak of 10 MiB a second | 100 | 40 s |
+| Good, in twelve circumstances, among them cold caches and slow hosts | 2 of 1,200 | 10 s; 40 to 60 s with a cache that fills |
+
+Both of those two met a dependency that began to fail 0.5% of a route at least 3 s from the cut. That is 2 of 100 for its kind, so the command above fails on it. CI runs three seeds.
+
+### On real processes
+
+Two trials ran at a time on three cores of a busy host, often beside compilers and tests: `larkspur-atomic.json` at 300 requests a second on four machines, and `faults-releases.json` at 700 on three. Their events were replaced by a series of
+`rollout` and `bad_release`. The second series followed two changes, which judge slight failures by the calm slots and undo a leak sooner. Its Larkspur ran with `--contained`.
+
+| Build | First series | Second series | From the cut to the rollback |
+| --- | --- | --- | --- |
+| 0.2% to 0.5% fail | 1 of 4 | 3 of 5 | 5 to 34 s |
+| 1% or 2% fail | 2 of 2 | 1 of 1 | 4 to 10 s |
+| Twice the latency, on all routes or on one of 20 ms | 3 of 3 | 2 of 2 | 12 to 25 s |
+| Twice the latency, on one route of a few milliseconds | 0 of 2 | 0 of 2 | |
+| 30% more CPU | 4 of 4 | 3 of 3 | 21 s |
+| A leak of 10 MiB a second | 2 of 2 | 1 of 2; the other was `doubtful` | 36 to 41 s |
+| Wrong answers, or wrong writes | Not tried | 2 of 2, dropped by copies of requests | Never cut to |
+| **All bad builds** | **12 of 17** | **12 of 17** | |
+| **Good builds that were not called good** | **0 of 30** | **0 of 18** | |
+
+Forty-eight good builds cannot show 1 in 100, and none had a cold cache. The outside check `cold-cache-is-rolled-back` passes.
+
+### What stands in the way
+
+- **Too few requests.** At these rates a fault of 0.2% is 6 to 14 requests in 10 s, where the margin and the baseline's uncertainty allow 2 to 5. The two that the second series missed had 7 and 9.
+- **Full cores.** The judge ignores the times of seconds in which the cores were over 85% busy, and other work filled these for much of the run. One missed route had gone from 3 to 11 ms, which the verdict stated.
+  Comparing a route with the others of the same second could give the control that is lacking. A leak on cores that a compiler had filled ended as `doubtful`, and that was not traced.
