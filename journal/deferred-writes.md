@@ -50,13 +50,21 @@ The old way is the same commit with `Client.MayDefer` returning false. The host 
 
 On two shards, where half of the commits are staged, one run at 9.6 ms had 67.9, against 63.8 on the line through the second row. That run deferred no `Put` yet, and its six store servers shared a core.
 
+| At `--load 0.15 --packet-us 80`, with machines 53 to 61% busy; three seeds | p50, ms | p99 of the median second | p99 of the whole run | Machines' CPU, µs a request |
+| --- | --- | --- | --- | --- |
+| Nothing deferred | 33.7, 26.0, 26.5 | 50.0, 44.6, 46.4 | 76.5, 71.7, 71.0 | 3,041, 3,121, 2,843 |
+| Deferred, on one shard | 24.5, 22.9, 25.7 | 39.0, 36.0, 42.6 | 71.7, 71.7, 73.9 | 3,229, 3,077, 2,984 |
+
+So the steady p99 fell to 0.78, 0.81 and 0.92. **The whole run's p99 did not move,** and we did not find why. It includes the first layouts, before the planner has measured any traffic.
+No gain in CPU or packets could be told from the differences between layouts. The first run with deferred writes had 3.0 remote calls for a booking, and the others 2.1.
+
 The floor has the patterns as designs. These are from `bench/floor/on-one-host 9600 0 --shards 2` at 0.05 of peak, with one turn of 2 s each. Its booking makes three remote calls, one more than the rig's.
 
 | Design | `chain` | `overlap` | `atomic` | `deferred` | `early` |
 | --- | --- | --- | --- | --- | --- |
 | A booking's p50, ms | 111.8 | 103.3 | 88.1 | 71.5 | 58.0 |
 
-So the pattern alone allows 0.81 of the median, and we have 0.77 with one call fewer. **It cannot halve a booking's p99 by itself.** Neither the rig at peak nor a rollout was measured for this change alone,
+So the pattern allows 0.81 of the median of `atomic`. With one call fewer, we have 0.77 at light load. **It cannot halve a booking's p99 by itself.** Neither the rig at peak nor a rollout was measured for this change alone,
 since no quiet host was free. A `Put` at the end of a handler and a commit with reads each lose one wait too, which tests show and nothing has timed.
 
 ## What it costs
