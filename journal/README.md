@@ -39,6 +39,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [where-the-time-goes](where-the-time-goes.md) | Where a booking and a rollout spend their time on 600 machines, beside the limit |
 | [gains-on-real-hosts](gains-on-real-hosts.md) | What the deferred commit, the proxy and the new start gain on 24 and 600 machines |
 | [lone-reads](lone-reads.md) | A lone reader does not wait for company |
+| [trying-releases](trying-releases.md) | Copies of real requests before a cut: their data, why they are harmless, and the verdict |
 | [contained-modules](contained-modules.md) | One declaration for no outside effects |
 | [rehearsals](rehearsals.md) | Zones and rollouts of v0.7.0 on real machines |
 | [sick-machines](sick-machines.md) | Steering around a frozen, slow or lossy machine |
@@ -195,6 +196,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [check-backup](check-backup.md), [check-moves](check-moves.md), [check-overload](check-overload.md), [check-path](check-path.md), [check-rollouts](check-rollouts.md), [check-transactions-in-programs](check-transactions-in-programs.md), [check-transactions-in-the-store](check-transactions-in-the-store.md), [check-zones](check-zones.md) | Model-labelled attempts to break the new features of v0.7.0 |
 | [check-handshakes](check-handshakes.md), [check-idle-class](check-idle-class.md), [check-indexes](check-indexes.md), [check-manual](check-manual.md), [check-secrets](check-secrets.md), [check-tasks](check-tasks.md), [check-writes](check-writes.md) | The same for tasks, indexes, the manual and the later work on speed |
 | [check-meetings](check-meetings.md) | Where transactions, counters, tasks and indexes meet moves and restores, and where the changes of v0.9.0 meet each other |
+| [check-deferred-writes](check-deferred-writes.md) | A model-labelled check of the writes that go with a commit |
 | [check-cases](check-cases.md) | A model-labelled run of every script that shows a former bug |
 | [promises](promises.md) | A model-labelled list of the promises of v0.7.0 |
 | [promises-settled](promises-settled.md) | The 52 places where its manual promised less than the brief, or contradicted itself |

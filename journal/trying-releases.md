@@ -62,13 +62,28 @@ Wrong guesses:
 
 - Dropping the version at the first decisive field ended after 3 samples, and named one field of several. The watch now goes on for 3 s to list the rest.
 - A sample was tallied when all its rounds had ended. Four rounds of a 2 s request take 24 s, so a wrong price in Larkspur's charters passed. Each round is now tallied as it ends, and slow routes start first.
+- A model that had not written this found three faults. `Recent` read the node's live copy while `Get` read the snapshot, so a build that only changed one for the other was dropped. A crash on one
+  route was reported as a changed status on all, with advice to expect it. And a goroutine that retried a write with the context of `open` got through once its mark had run out. That error is now no
+  refusal, and is logged, but a loop that retries on every error still gets through. A mark without end would break any shared pool in which a copy happens to start a worker.
 - A handler's `103 Early Hints` went down the stream that carries the copy's store. A copy's exchange now has no stream.
 
 ## Figures
 
 Larkspur had every module declared, and a fiftieth of its CPU and payloads, so that three cores could carry 4,000 requests a second. 8,000 did not fit.
 
-Figures follow.
+Each bad build was a trial's `bad_release` with `"percent": 2` on one route, run with `--contained`: failures, wrong answers and wrong writes in turn.
+
+| What | Result |
+| --- | --- |
+| Bad builds of that Larkspur at 4,000 requests a second, seed 12 | 10 of 10 dropped before the cut, 11 to 26 s after the command |
+| Bad builds of the program in faults-releases.json, at 2,500 a second, seed 21 | 10 of 10 dropped, 14 to 32 s after the command, some of which was spent behind the deploy before |
+| An earlier run of Larkspur, seed 11, with the cores overloaded by a compiler, and before rounds were tallied one by one | 10 of 12. One miss was the wrong price in charters. The other began as the traffic ended |
+| Good builds of e2e/tariff, three quarters with a cache that is cold for 5 to 100 ms a key, on four clusters that shared the cores | 0 of 100 dropped. The longest deploy took 21.5 s |
+| rollouts.json with `--audit --strict --contained`, through convertible and breaking schemas | 4 of 4 good builds passed, and no promise was broken |
+| The wait for copies, at 2,000 to 4,000 requests a second | 14 s, which is its limit: the pace gives six routes only 80 to 210 samples each at 2,000 a second |
+| The same at 8,000 and 250,000 a second, in the tests' simulation of quick requests | Under 7 s, and under 4 s. A route of 2 s needs 6 s at any rate |
+
+Builds that are twice as slow, use 30% more CPU or leak are left to the judge. A fault in 0.2% of a route's requests is in 300 samples less than half of the time.
 
 `go test ./internal/agent/mirror -bench Order -cpu 1` runs an atomic order that does no work of its own, with its gateway and store in the process:
 

@@ -123,3 +123,18 @@ func TestOnlyWhatRepeatsCountsAsAHangOrAsSlow(t *testing.T) {
 		})
 	}
 }
+
+func TestASlowRequestsRoundsAreTalliedOneByOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := follow(t, &fakeGateway{next: func(context.Context, int) (int, error) {
+			time.Sleep(time.Second)
+			return http.StatusTeapot, nil
+		}}, time.Millisecond, 1)
+		if tally := after(m, 2500*time.Millisecond); tally.Repeating != 1 || tally.Fields[control.StatusField].Differed != 2 {
+			t.Errorf("after two rounds, the tally is %+v", tally)
+		}
+		if tally := after(m, time.Minute); tally.Repeating != 0 || tally.Fields[control.StatusField].Samples != 1 {
+			t.Errorf("after all, it is %+v", tally)
+		}
+	})
+}
