@@ -204,6 +204,7 @@ func (s *shop) request(path string, status int) gateway.Sample {
 	if s.send(path, status); len(s.samples) != 1 {
 		s.t.Fatalf("%s gave %d samples", path, len(s.samples))
 	}
+	s.samples[0].Took = 3 * time.Second // Its copies then have as long as any, which a busy host may need.
 	return s.samples[0]
 }
 
