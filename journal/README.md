@@ -193,6 +193,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [fault-check](fault-check.md) | Model-labelled outside checks of the promises, and the audit that is kept |
 | [fast-checks](fast-checks.md) | The checks side by side, the managers' tests in simulated time, and tests that failed now and then |
 | [check-errors](check-errors.md), [check-records](check-records.md), [check-store](check-store.md), [check-groups](check-groups.md), [check-promises](check-promises.md), [check-faults](check-faults.md), [check-callers-and-settings](check-callers-and-settings.md) | Model-labelled attempts to break each rule of v0.7.0 |
+| [check-copied-tables](check-copied-tables.md) | A model-labelled attempt to get an old or uncommitted value from a copied table |
 | [check-backup](check-backup.md), [check-moves](check-moves.md), [check-overload](check-overload.md), [check-path](check-path.md), [check-rollouts](check-rollouts.md), [check-transactions-in-programs](check-transactions-in-programs.md), [check-transactions-in-the-store](check-transactions-in-the-store.md), [check-zones](check-zones.md) | Model-labelled attempts to break the new features of v0.7.0 |
 | [check-handshakes](check-handshakes.md), [check-idle-class](check-idle-class.md), [check-indexes](check-indexes.md), [check-manual](check-manual.md), [check-secrets](check-secrets.md), [check-tasks](check-tasks.md), [check-writes](check-writes.md) | The same for tasks, indexes, the manual and the later work on speed |
 | [check-meetings](check-meetings.md) | Where transactions, counters, tasks and indexes meet moves and restores, and where the changes of v0.9.0 meet each other |
