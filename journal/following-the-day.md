@@ -22,3 +22,22 @@ An old node waits for as long as some module of its own is opening elsewhere. If
 
 The script that showed the outage replaces three nodes in turn within 235 s. That now takes 300 s by design, so it runs out of time with no verdict. We ran it with all three old nodes stopped at once, which is harsher:
 they waited 100 s, and 0 of 1,181 requests failed.
+
+## A day
+
+    go test -C e2e -tags scenarios ./scenario -run None -bench ADay -benchtime 1x -timeout 30m -day 7m
+
+Larkspur runs behind HAProxy, and its load follows a cosine from 0.3 of peak to 1 and back, with four rollouts. The autoscaler keeps the number's highest value of the last twenty-fourth of the day. All machines share one host's loopback,
+and each is told that it has a part of a core. The trial's clients retry, and it checks every answer. Each column is one run.
+
+| | 32 cores | 4 cores of a busy host |
+| --- | --- | --- |
+| Requests a second at noon, and each machine's cores | 8,000 and 0.5 | 1,200 and 0.2 |
+| Requests not done | 0 of 2,280,489 | 0 of 342,385 |
+| Machines at the least, on average and at the most | 15, 35.3, 66 | 9, 18.7, 27 |
+| Saved against a fixed fleet of that most | 46% | 31% |
+| Machines that noon took, apart from a spike | 42 to 48 | 24 to 27 |
+| Saved against a fixed fleet of those | 16 to 26% | 22 to 31% |
+
+**The first saving flatters.** Just after noon the number leapt from 42 to 66, and it took 50 s to come back. We did not find out why; it was half a minute after a rollout had ended, and just after a scale-in.
+A fixed fleet would be sized without that spike, so the goal of a quarter is met only narrowly, if at all. The last row counts the spike's cost against the autoscaler.

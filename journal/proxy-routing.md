@@ -1,6 +1,6 @@
 # One way to run the proxy, which sends a request to where it will run
 
-This replaces the backends of [load-balancer](load-balancer.md), and answers [proxy-collapse](proxy-collapse.md).
+This replaces the backends of [load-balancer](load-balancer.md), and answers a part of [proxy-collapse](proxy-collapse.md).
 
 **The problem.** HAProxy had two modes, and each failed where the other held. The plain file chose by fewest connections, so it took idle streams for load and made a hop for most requests.
 `placewell haproxy` gave each route a backend with round robin, so a cold machine kept its share and failed 22% of all quotes. It reloaded for every machine, and kept a gateway's old address.
@@ -67,6 +67,28 @@ The last run was still moving modules. The proxy adds a round trip of its own, w
 
 **A booking seldom enters at its key's owner.** In five of the six runs the planner put `inventory` on machines without `booking`. Pricing, compliance and inventory do not fit one machine together, so a booking makes three calls either way,
 and searches on 20 and 60 simulated machines found no layout with two.
+
+With a zone of twelve machines killed during a rollout at light load, 7 of 44,052 requests were not done, and the last was 0.16 s after the kill.
+
+## The collapse is not ended
+
+Three more runs had the final rules, at 4108ac30, with `--steady 22 --rollout 30`. **All three failed,** on a host whose hypervisor withheld three to five cores on average, against at most 0.3 in the runs above. No direct run was made beside them.
+
+| | First | Second | Third |
+| --- | --- | --- | --- |
+| When it collapsed | In the rollout, for 7 s, after a few failures early in the warm-up | At the step to peak, for good | 3 s after the step, for good |
+| Requests not done, of 533,000 | 13,346 | 287,226 | 128,597 |
+| The machines' CPU before the deploy | 74% | 36% | 48% |
+| The proxy and its wire, µs for a request | 219 | 276 | 287 |
+
+The first was well through its steady window, with 2,129 µs and 9.4 packets for a request. Tracking made 0.01 remote calls and 0.10 hops over that whole run, so keys are followed. Direct, it makes about 0.1 and 0.85.
+
+The copies were one trigger, and what sustains a collapse is still there. The commonest failure was HAProxy's own 503, so it had marked the gateways down, and clients' dials timed out. The proxy needs 1.8 of its three cores in health, and
+each waiting request costs it a dial on both sides. We did not profile these runs. We would try these next, in this order, with a process that takes the proxy's cores as the trigger:
+
+1. Send to gateways that are marked down while none is up, or lengthen the 500 ms for a connect. Asking for two failed connects was not enough, since a stall of the proxy fails them all.
+2. Bound the rate at which the frontend accepts connections, so that those which are open keep the CPU.
+3. Give the rig's proxy more cores, and its wire one of its own, to learn how much of this is the rig's.
 
 ## What did not help
 
