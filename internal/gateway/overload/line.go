@@ -66,6 +66,11 @@ func (l *line) sheds(now clock.Time) bool {
 	return l.shedding.lasts(now) || l.gate.sheds(now, l.priority)
 }
 
+// shedsRank is also true of a greedy caller's requests whenever a sheddable route would shed.
+func (l *line) shedsRank(now clock.Time, r rank) bool {
+	return l.sheds(now) || r == greedy && l.gate.sheds(now, Sheddable)
+}
+
 func (l *line) enter(now clock.Time, t *Ticket) bool {
 	if t.rank = ordinary; !l.watched(now) {
 		l.admit(now, t, math.Inf(1))
@@ -113,15 +118,22 @@ func (l *line) admit(now clock.Time, t *Ticket, limit float64) {
 
 // short reports whether the line holds no more than it will soon start.
 func (l *line) short(now clock.Time, r rank) bool {
-	spared := r != greedy && now < l.greedyUntil
-	return l.gate.hurry.lasts(now) && (l.sheds(now) && !spared || l.shut)
+	return l.gate.hurry.lasts(now) && (l.shedsRank(now, r) || l.shut)
+}
+
+// slack multiplies the length and the wait of a short line. While a greedy caller is the cause, the others have time to outlast its first requests.
+func (l *line) slack(now clock.Time, r rank) int {
+	if r != greedy && now < l.greedyUntil {
+		return 6
+	}
+	return 1
 }
 
 func (l *line) room(now clock.Time, r rank) int {
 	if l.shut {
 		return 0
 	}
-	return noiseCount + int(min(l.limit(now, r), l.inFlight(now)))
+	return l.slack(now, r) * (noiseCount + int(min(l.limit(now, r), l.inFlight(now))))
 }
 
 func (l *line) join(now clock.Time, t *Ticket) bool {
@@ -207,7 +219,7 @@ func (l *line) advance(now clock.Time) {
 			} else if now >= t.expires {
 				l.shedding.begin(now)
 				l.noteRefusal(now)
-			} else if r != probed && l.short(now, r) && (now.Sub(t.arrived) > shortQueue || waiters.Len() > 2*l.room(now, r)) {
+			} else if r != probed && l.short(now, r) && (now.Sub(t.arrived) > time.Duration(l.slack(now, r))*shortQueue || waiters.Len() > 2*l.room(now, r)) {
 				l.noteRefusal(now)
 			} else {
 				break

@@ -39,7 +39,7 @@ func (l *line) classOf(r rank) *class {
 func (l *line) aim(now clock.Time, r rank) time.Duration {
 	c := l.classOf(r)
 	aim := c.tight
-	if !l.sheds(now) {
+	if !l.shedsRank(now, r) {
 		aim = c.calm + l.waited(now)/c.leeway + l.window.work/8
 	}
 	if r == modest {
@@ -52,7 +52,7 @@ func (l *line) aim(now clock.Time, r rank) time.Duration {
 // It is what keeps the queue at the aim, or what keeps up a part of the usual rate if that is more.
 func (l *line) limit(now clock.Time, r rank) float64 {
 	w, c := &l.window, l.classOf(r)
-	aim, until, sheds := l.aim(now, r), l.calmUntil, l.sheds(now)
+	aim, until, sheds := l.aim(now, r), l.calmUntil, l.shedsRank(now, r)
 	if sheds || r == greedy {
 		until = l.tightUntil
 	}
