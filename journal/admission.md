@@ -55,6 +55,25 @@ The runs were on a 32-core host (AMD EPYC virtual machines) that ran nothing els
 None collapsed, and the trial passed each, where 2 of 6 and 5 of 7 had collapsed before. We did not run the old code again beside it. The goal of 1.5 times was met in three runs of five, and from 30 s on, since the trial does not report it from 10 s.
 We did not trace the 11.13. Few requests were refused in it, and the earlier entry blames such runs on survivors that keep an uneven layout.
 
+These runs came before the rule for a rush of dials, the lower threshold for a late handshake, and the changes to greedy callers and the port. **The final code has not been run through a lost zone,** nor through the `overload` check on a quiet host.
+Of the new checks in `.ci/faults`, `busy-zone-kill`, `busy-zone-loss`, `short-of-room` and `overload-fixed` have never been run.
+
+### Crowds
+
+These were single runs of 10 to 12 s, on three machines at peak, on a shared host with a load average of 50 to 78. The clients went straight to the gateways, and the crowd brought the load to 2.9 times the peak.
+
+    overload -workload workloads/larkspur-atomic.json -best 1790 impatient:2:search impatient:2:quote impatient:2:customer
+
+| The crowd | Others' bookings done within 1 s | Their p99, times the usual |
+| --- | --- | --- |
+| Searches, which are sheddable | 100%. The fleet carried all of the crowd, so nothing was shed | 0.8 |
+| Quotes, which have no priority | **95.4%** | **13** |
+| One customer, while its bookings kept their route's floor and the others' lines had no bound | **27 and 35%** | **27 and 12** |
+| One customer, as it is now | 100 and 99.92% | **5 and 9.5** |
+
+In the trace of the last run, the long queues were in the crowd's first second. **At four times the peak with retries, the goal is missed.** Straight at the gateways that is about 4,000 attempts a second for each core, and about 20% of bookings were done.
+Behind the proxy, two machines left 35% of bookings not done. The trial did not count that run, since its clients shared their cores with the proxy and fell behind. The proxy's own refusals take no account of the caller, and the other customers' clients retried those at once.
+
 ## A storm of dials
 
 This is the `overload` check of `.ci/faults`. Each cell has the goodput and the time to recover, and the goals are 80% and 3 s. Three rigs ran side by side on ten cores each. Stalls drew no refusal in any.

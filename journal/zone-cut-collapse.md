@@ -6,7 +6,7 @@
         --ramp 20:0.2,10:0.5 --steady 20 --rollout 110 --scenario zone-cut --seed 82
 
 **The finding.** The gateways start it. They take a burst that they could serve for an overload, and refuse at once. Clients then crowd onto the gateways that have not yet refused.
-The shared limit is not the trigger. Nothing in the runtime or the client was changed, since the cure is a new rule for admission.
+The shared limit is not the trigger. Nothing in the runtime or the client was changed, since the cure is [a new rule for admission](admission.md).
 
 ## Method
 
