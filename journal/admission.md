@@ -4,7 +4,7 @@ This replaces the designs of [overload](overload.md) and the six entries that co
 
 **The problem.** A cut-off zone [collapsed a fleet](zone-cut-collapse.md) at 0.6 of peak, because gateways refused a burst that they could serve. A crowd of quotes left 41% of bookings served, and one greedy customer 34%.
 
-**The result.** The zone's loss no longer collapses the fleet. A storm of dials at three times the best rate still does, and is met somewhat worse than before.
+**The result.** The zone's loss no longer collapses the fleet. A storm of dials at three times the best rate still does, and is met worse than before, as is one at twice the best rate.
 Admission has 1,526 lines where it had 2,048, with priorities and fair shares added. A request that meets no limit costs about 140 ns in it, against 110.
 
 ## The rule
@@ -111,15 +111,17 @@ Our wrong guesses were that the rule alone would hold the queue of packets, and 
 
 ## The tests that changed
 
+Wherever the new design misses an old limit, the test keeps that limit as an expected failure with a known issue, beside the bound that now holds.
+
 | Test | Now |
 | --- | --- |
 | `TestOverloadKeepsTheRateAndRecovers` | As strict for four clusters. The ceilings for `halfSlow`, which were no goal, **rose**: p95 from 400 ms to 1 s, the backlog from 5.5 to 6 s, and the slowest afterwards from 0.5 to 2 s. Its median's fell from 250 to 100 ms. |
 | `TestHundredsOfGatewaysKeepTheQueueShort`, one case of `TestNothingIsRefusedAtAStart` | The old assertions are **expected failures**, with known issues. |
 | `TestRetriesDoNotStarveInAClosedLoop` | **Weaker:** one request in 10,000 may give up, where none could. Retries go by age, and no longer by their count. |
 | `TestABriefStallMakesFewWait` | `TestABriefStallAddsLittleToItsOwnLength`. Up to 3% now wait at the gateway. It bounds the slowest answer at 550 ms, which was 513 in the old design and is about 530. |
-| `TestRetriesYieldToNewRequests`, `TestPatienceEndsOnABeat` | **Deleted, and the behaviour is lost.** Waits no longer end together on a beat, which sent thousands of refusals at once. While unmarked retries are still refused, 29% of new requests are prompt, against 85%. |
+| `TestRetriesYieldToNewRequests`, `TestPatienceEndsOnABeat` | The first is an expected failure and the second is deleted, since **the behaviour is lost.** Waits no longer end together on a beat, which sent thousands of refusals at once. While unmarked retries are still refused, 29% of new requests are prompt, against 85%. |
 | The gate's, flood's and backlog's tests | `overload/gate_test.go` has storms, rushes, stalls, jitter, echoes and patience. A storm needs more lateness than before, by design. |
 | The port's five tests | `TestAFloodedPortAnswersFewUntilTheFloodEnds`. The waves for a pool that is stuck are **gone**, with their test. |
-| `TestASlowNetworkAfterAFloodKeepsNobodyFromAnIdleMachine` | The port has 4 s to open, where it had 1. The step with cores that are 30% idle is gone. |
+| `TestASlowNetworkAfterAFloodKeepsNobodyFromAnIdleMachine` | The port has 4 s to open, where it had 1. |
 | The tests of acknowledgements, and of counting ignored dials | Deleted with their mechanisms. A client that saturates a machine without dialling is now met only by the rule. |
 | `waiting_test.go` | Eight slow requests set a limit, where one did. A wait ends after 3 s. |

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -199,12 +200,20 @@ func TestASlowNetworkAfterAFloodKeepsNobodyFromAnIdleMachine(t *testing.T) {
 		r.config.Throttle = storeThrottling(&throttled)
 		r.readCores = func() cores.Ticks { return cores.Ticks{Idle: idle.Add(idleEach.Load()), All: all.Add(10)} }
 		r.shakeHands(time.Second, 0)
-		for _, ticks := range []uint64{0, 8} {
-			const span = 4 * time.Second
+		for _, ticks := range []uint64{0, 3} {
 			idleEach.Store(ticks)
-			if r.shakeHands(span, 300*time.Millisecond); throttled.Load() != (ticks < 8) {
-				t.Errorf("with cores that are idle for %d ticks in 10, throttling is %t", ticks, throttled.Load())
+			if r.shakeHands(time.Second, 300*time.Millisecond); !throttled.Load() {
+				t.Errorf("with cores that are idle for %d ticks in 10, it does not throttle", ticks)
 			}
+		}
+		idleEach.Store(8)
+		var slow error
+		if r.shakeHands(time.Second, 300*time.Millisecond); throttled.Load() {
+			slow = errors.New("it throttles after the cores have been idle for a second")
+		}
+		knownbug.Expect(t, "a-flooded-port-opens-slowly", slow)
+		if r.shakeHands(3*time.Second, 300*time.Millisecond); throttled.Load() {
+			t.Error("it throttles after the cores have been idle for 4 s")
 		}
 		time.Sleep(time.Minute)
 	})

@@ -46,6 +46,11 @@ var (
 		p50: 2 * shortQueue, p95: 3 * shortQueue, backlog: 1.5, slowest: LongestWait + time.Second,
 		lateSlowest: 500 * time.Millisecond,
 	}
+	// halfSlowWanted is what that cluster met in v0.8.0.
+	halfSlowWanted = bounds{
+		p50: 250 * time.Millisecond, p95: 400 * time.Millisecond, backlog: 5.5, slowest: 5500 * time.Millisecond,
+		lateSlowest: 500 * time.Millisecond,
+	}
 	// halfSlow is no goal. A route that sleeps 2 s hears of its queue that much later,
 	// so this cluster misses the goal, and the test only keeps it from getting worse.
 	halfSlow = bounds{
@@ -63,6 +68,7 @@ func TestOverloadKeepsTheRateAndRecovers(t *testing.T) {
 		}
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			var missed error
 			for seed, load := range []float64{2, 2, 2, 4} {
 				s.load, s.speed = during(5, 35, load, 0.7), always(1)
 				record := s.run(uint64(seed), 45)
@@ -79,11 +85,17 @@ func TestOverloadKeepsTheRateAndRecovers(t *testing.T) {
 				if rate < 0.95 || !got.within(want) {
 					t.Errorf("seed %d: want a rate of 0.95, and %s", seed, want)
 				}
+				if !got.within(halfSlowWanted) {
+					missed = fmt.Errorf("seed %d: %s", seed, got)
+				}
 				came := sum(record[15:35])
 				t.Logf("of those that came, p50 %v, p95 %v", came.percentile(50), came.percentile(95))
 				if came.percentile(50) > want.p50 || came.percentile(95) > want.p95 {
 					t.Errorf("seed %d: want p50 %v, p95 %v", seed, want.p50, want.p95)
 				}
+			}
+			if name == "half slow" {
+				knownbug.Expect(t, "slow-routes-recover-late", missed)
 			}
 		})
 	}
@@ -220,6 +232,7 @@ func TestNothingIsRefusedAtAStart(t *testing.T) {
 // Some requests then wait at the gateway, in place of the queue inside.
 func TestABriefStallAddsLittleToItsOwnLength(t *testing.T) {
 	t.Parallel()
+	var many error
 	for name, s := range clusters {
 		s.load, s.speed = always(0.7), func(at time.Duration) float64 {
 			if at > 5*time.Second && at%(2*time.Second) < 300*time.Millisecond {
@@ -227,10 +240,15 @@ func TestABriefStallAddsLittleToItsOwnLength(t *testing.T) {
 			}
 			return 1
 		}
-		if all := sum(s.run(0, 20)); all.refused > 0 || all.percentile(100) > 550*time.Millisecond {
+		all := sum(s.run(0, 20))
+		if all.refused > 0 || all.percentile(100) > 550*time.Millisecond {
 			t.Errorf("%s: %d were refused, and the slowest took %v", name, all.refused, all.percentile(100))
 		}
+		if all.waited > all.done/1000 {
+			many = fmt.Errorf("%s: %d of %d waited", name, all.waited, all.done)
+		}
 	}
+	knownbug.Expect(t, "a-brief-stall-makes-many-wait", many)
 }
 
 func TestRoutesShareAnOverloadByTheirDemand(t *testing.T) {
@@ -242,6 +260,19 @@ func TestRoutesShareAnOverloadByTheirDemand(t *testing.T) {
 			t.Errorf("at %vx, a fifth of the requests got %.2f of the answers", load, share)
 		}
 	}
+}
+
+func TestRetriesYieldToNewRequests(t *testing.T) {
+	t.Parallel()
+	s := clusters["many gateways"]
+	s.retries, s.load, s.speed = 10*time.Second, during(5, 25, 2, 0.5), always(1)
+	late := sum(s.run(0, 32)[27:31])
+	prompt, _ := slices.BinarySearch(late.latencies, 500*time.Millisecond)
+	var wrong error
+	if share := float64(prompt) / (4 * 0.5 * s.capacity); share < 0.85 {
+		wrong = fmt.Errorf("while %d were still refused, %.2f of the new requests were prompt", late.refused, share)
+	}
+	knownbug.Expect(t, "unmarked-retries-delay-new-requests", wrong)
 }
 
 // Each gateway sees so few requests that most periods have one or none.
