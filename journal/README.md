@@ -57,6 +57,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [choosing-peers](choosing-peers.md) | Subsets of replicas, owners of keys, and when to dial |
 | [recursion](recursion.md) | A depth that costs a call nothing, stopping a fan-out, and deadlines that do not grow |
 | [stalled-calls](stalled-calls.md) | Finding hung, spinning and leaked calls from counters |
+| [idle-task-kinds](idle-task-kinds.md) | Stamps that spare the store the polls of tasks that are not due |
 | [task-ids](task-ids.md) | How a task that runs again gives its children the same IDs |
 | [transaction-contract](transaction-contract.md) | Why two mistakes in a transaction are a contract, and the rules that refused correct programs |
 | **The gateway** | |
@@ -114,6 +115,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [transactions-in-programs](transactions-in-programs.md) | Who commits, the outcome `aborted`, and where a booking's CPU goes |
 | [outer-context](outer-context.md) | Why work on a transaction's outer context waits for its body |
 | [tasks](tasks.md) | How tasks are stored and claimed |
+| [copied-tables](copied-tables.md) | A table in every machine's memory with a bound on its age, and `import` |
 | [indexes](indexes.md) | Why indexes are declared by fields, and tolerate stale entries |
 | [booking-cost](booking-cost.md) | Where an atomic booking's CPU goes, and writes that travel together |
 | [continuous-backup](continuous-backup.md) | Shipping the log, and restoring to one instant |
@@ -193,6 +195,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [fault-check](fault-check.md) | Model-labelled outside checks of the promises, and the audit that is kept |
 | [fast-checks](fast-checks.md) | The checks side by side, the managers' tests in simulated time, and tests that failed now and then |
 | [check-errors](check-errors.md), [check-records](check-records.md), [check-store](check-store.md), [check-groups](check-groups.md), [check-promises](check-promises.md), [check-faults](check-faults.md), [check-callers-and-settings](check-callers-and-settings.md) | Model-labelled attempts to break each rule of v0.7.0 |
+| [check-copies-of-requests](check-copies-of-requests.md) | A model-labelled attempt to give a copy of a request an effect |
 | [check-copied-tables](check-copied-tables.md) | A model-labelled attempt to get an old or uncommitted value from a copied table |
 | [check-backup](check-backup.md), [check-moves](check-moves.md), [check-overload](check-overload.md), [check-path](check-path.md), [check-rollouts](check-rollouts.md), [check-transactions-in-programs](check-transactions-in-programs.md), [check-transactions-in-the-store](check-transactions-in-the-store.md), [check-zones](check-zones.md) | Model-labelled attempts to break the new features of v0.7.0 |
 | [check-handshakes](check-handshakes.md), [check-idle-class](check-idle-class.md), [check-indexes](check-indexes.md), [check-manual](check-manual.md), [check-secrets](check-secrets.md), [check-tasks](check-tasks.md), [check-writes](check-writes.md) | The same for tasks, indexes, the manual and the later work on speed |

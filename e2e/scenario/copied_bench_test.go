@@ -123,7 +123,7 @@ func (r *rig) churn(what string, watchers []*local.Member) {
 		})
 	}
 	stores, idle := slices.Concat(r.Shards...), except(r.Machines[2:], watchers)
-	began, storeCPU, idleCPU := time.Now(), cpu(stores), cpu(idle)
+	idleCPU, storeCPU, began := cpu(idle), cpu(stores), time.Now() // The first takes seconds in a large fleet.
 	changed := r.post(r.Machines[1], fmt.Sprintf("/do/churn/all?rows=%d&rate=%d&seconds=%d", *copiedRows, *copiedRate, seconds))
 	took := time.Since(began).Seconds()
 	report := fmt.Sprintf("%s: %s changes in %.1f s; the store used %.3f cores", what, changed, took, (cpu(stores)-storeCPU).Seconds()/took)
