@@ -12,7 +12,7 @@ new user could not follow several of them. The recovery page was a list of rules
 
 Promises, contracts, assumptions, limits and known bugs all stayed. The sections that lost the most are in [details](details), as they stood, and so is each measured run.
 
-**Result.** 44,400 words, of which about 6,600 are the pages of new features. A word here is a token with a letter or digit, so the bars of tables do not count:
+**Result.** 44,900 words, of which about 6,600 are the pages of new features. A word here is a token with a letter or digit, so the bars of tables do not count:
 
     cat README.md docs/*.md | tr -s ' \n' '\n' | grep -c '[[:alnum:]]'
 
