@@ -55,7 +55,7 @@ The runs were on a 32-core host (AMD EPYC virtual machines) that ran nothing els
 None collapsed, and the trial passed each, where 2 of 6 and 5 of 7 had collapsed before. We did not run the old code again beside it. The goal of 1.5 times was met in three runs of five, and from 30 s on, since the trial does not report it from 10 s.
 We did not trace the 11.13. Few requests were refused in it, and the earlier entry blames such runs on survivors that keep an uneven layout.
 
-These runs came before the rule for a rush of dials, the lower threshold for a late handshake, and the changes to greedy callers and the port. **The final code has not been run through a lost zone,** nor through the `overload` check on a quiet host.
+These runs came before the rule for a rush of dials, the lower threshold for a late handshake, and the changes to greedy callers and the port. The final code, 00ecac9e, had one such run: 0.14 s failed, 137 attempts were refused, and the p99 was 1.46 and 1.53 times steady. **It has not been run through the `overload` check on a quiet host.**
 Of the new checks in `.ci/faults`, `busy-zone-kill`, `busy-zone-loss`, `short-of-room` and `overload-fixed` have never been run.
 
 ### Crowds
