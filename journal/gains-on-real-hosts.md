@@ -43,7 +43,7 @@ The run of [the first table](where-the-time-goes.md) was repeated at `c64e71cd`,
 | not done, of 36 to 40 million; of those, in the rollout | 135,033; 43,066 | 30,868; 0 |
 
 By `perf` on 13 of the machines' hosts, their busy time was 17% the modules' work, 15% the runtime's other Go code, 14% sending and receiving, 36% the hosts' tunnel and 14% scheduling.
-The last machines of the rollout had been paused by their budgets for 5 to 10 s. The slow bookings again came mostly by way of starved hosts: 18.7% took over 102 ms at the worst tenth of the gateways, and 4.4% at the best half.
+That commit gave every start at least 4% of its machine, which [was taken out afterwards](rollout-speed.md). The last machines of the rollout had been paused by their budgets for 5 to 10 s. The slow bookings again came mostly by way of starved hosts: 18.7% took over 102 ms at the worst tenth of the gateways, and 4.4% at the best half.
 
 **This run failed too, and the trial discounts it,** since one client host fell 2.6 s behind. Nearly all of the failures came in the ramp, between 17 and 37 s. No answer was wrong.
 
@@ -51,6 +51,7 @@ The last machines of the rollout had been paused by their budgets for 5 to 10 s.
 
 1. **A shard that falls behind refuses nothing.** In both runs, a shard with starved hosts took 0.4 to 1 s for a batch, and its load then doubled. It queues up to 65,536 writes, so every transaction that touches it is late, and runs into its 5 s.
    The gateways' admission sees slow requests, but only one request in five touches that shard. The shard, or its clients, should refuse new claims once its queue is old, and never a commit.
+   One amplifier of the second run was new, and has been removed since: retries waited on a staged commit's claim, and each sent a search to the slow shard. That has not been run at this size.
 2. **The leads chase the hypervisor.** They moved 49 and 53 times in the two runs, for 21 shards, and each move holds writes. Whether that helps or harms has not been measured.
 3. **A booking has three remote calls in series,** which Larkspur's memory forces on machines of this size. With the client's trip, the hop, the claim and the commit, that is about eight. Larger machines would remove the calls, and the proxy the hop.
 4. **The hosts' own tail.** Even two and a half bare round trips have a p99 of 85 to 116 ms here. The booking's is 2.1 to 2.2 times that.
