@@ -49,7 +49,7 @@ func RunTasks(ctx context.Context, kind *task.Kind, method *decl.Method) {
 		Skipped: func(text string) {
 			a.notices.Record(notice.Subject{Kind: "schedule_skipped", Module: a.moduleName(m.module), Job: kind.Name}, text)
 		},
-		Admit: a.config.Admit, Places: a.runners.placesOf(kind), Watch: &a.runners.watch,
+		Admit: a.config.Admit, Places: a.runners.placesOf(kind),
 		Attempt: func(ctx context.Context, t *queue.Task) (bool, error) {
 			started, err := a.attemptTask(ctx, e, m, kind, t)
 			if started {
@@ -90,7 +90,6 @@ type taskRunners struct {
 	ended    sleep.Bell
 	// places maps each *task.Kind to the Places that its runners share.
 	places sync.Map
-	watch  task.Watch
 }
 
 func (r *taskRunners) placesOf(kind *task.Kind) chan struct{} {

@@ -60,8 +60,6 @@ type Runner struct {
 	Skipped func(text string)
 	// Places, if set, is shared with the replica's other runners of the kind. Its capacity is the Concurrency.
 	Places chan struct{}
-	// Watch, if set, is shared with the process's other runners.
-	Watch *Watch
 	// Driver is nil outside a test.
 	Driver *Driver
 
@@ -69,20 +67,18 @@ type Runner struct {
 	places chan struct{}
 	// polling has the probes and states that are being polled.
 	polling sync.Map
-	// lulls has a lull for each of them at which the last poll found nothing due.
-	lulls   sync.Map
 	work    sync.WaitGroup
 	resumed atomic.Bool
 }
 
 // Run runs tasks until ctx ends, and then waits for the attempts under way. The context must be the program's.
 func (r *Runner) Run(ctx context.Context) {
-	r.places, r.Watch = cmp.Or(r.Places, make(chan struct{}, r.Concurrency)), cmp.Or(r.Watch, new(Watch))
+	r.places = cmp.Or(r.Places, make(chan struct{}, r.Concurrency))
 	defer r.work.Wait()
 	if r.Schedule != nil {
 		r.work.Go(func() { r.keepSchedule(ctx) })
 	}
-	for turn := rand.IntN(kv.Slots); ctx.Err() == nil; {
+	for turn := rand.IntN(kv.Slots); ctx.Err() == nil; turn++ {
 		woken, probes := r.Driver.wakes(), r.Store.Map().Probes()
 		probe := probes[turn%len(probes)]
 		r.poll(ctx, probe, queue.Waiting)
@@ -90,17 +86,14 @@ func (r *Runner) Run(ctx context.Context) {
 			r.poll(ctx, probe, queue.Running)
 			r.poll(ctx, probe, queue.Held)
 		}
-		next, wait := r.Watch.nextTurn(r.pause(len(probes)))
-		if sleep.AtMost(ctx, wait, woken); r.Driver != nil {
-			next = turn + 1 // A driver wakes it many times in one turn.
-		}
-		turn = next
+		sleep.AtMost(ctx, r.pause(len(probes)), woken)
 	}
 }
 
-// pause returns the time between this runner's polls. It is bounded, since the other runners may go.
+// pause returns the time until this runner's next poll. It is bounded, since the other runners may go.
 func (r *Runner) pause(probes int) time.Duration {
-	return min(pollEvery*time.Duration(max(r.Replicas(), 1))/time.Duration(probes), 10*time.Second)
+	mean := min(pollEvery*time.Duration(max(r.Replicas(), 1))/time.Duration(probes), 10*time.Second)
+	return mean/2 + rand.N(mean)
 }
 
 // poll starts claimDue, unless that is under way. It lasts as long as its backlog, so each state has its own.
@@ -123,7 +116,7 @@ func (r *Runner) report(err error) {
 
 // claimDue claims the tasks of one shard and state whose time has come. Its slots take turns.
 func (r *Runner) claimDue(ctx context.Context, probe int, state queue.State) {
-	page, err := r.dueHeads(ctx, probe, state)
+	page, err := queue.Heads(ctx, r.Store, r.space(), probe, state, kv.InstantOf(r.Driver.Clock().Now()))
 	r.report(err)
 	if len(page.Tasks) > 0 && state != queue.Held {
 		_, err := page.Wake(ctx, r.Store, probe) // The next poll then finds them due.

@@ -77,42 +77,6 @@ func ParseQueuePage(encoded []byte) (page QueuePage, _ error) {
 	return page, nil
 }
 
-// QueueStampFormat is the first in which a shard keeps QueueStamps.
-const QueueStampFormat = 5
-
-// QueueStampNames are few, and spaces share them, so that a shard reads all stamps without a scan.
-var QueueStampNames = func() (names [128]string) {
-	for i := range names {
-		names[i] = fmt.Sprintf("%02x", i)
-	}
-	return names
-}()
-
-// QueueStampName returns that of a space. It is part of the stored format.
-func QueueStampName(space string) string { return QueueStampNames[Slot(space)%len(QueueStampNames)] }
-
-// QueueStamps has a shard's stamps by name. That of a space changes whenever one of its queues gains a record.
-// The one named QueuePrefix belongs to all spaces, and is missing if the shard keeps none.
-type QueueStamps map[string]string
-
-// Of returns the whole stamp of a space, or "".
-func (s QueueStamps) Of(space string) string {
-	if s[QueuePrefix] == "" {
-		return ""
-	}
-	return s[QueuePrefix] + s[QueueStampName(space)]
-}
-
-// ReadQueueStamps reads those of the shard that holds a slot. An earlier release takes the request for that of an empty queue.
-func ReadQueueStamps(ctx context.Context, s Store, slot int) (QueueStamps, error) {
-	page, err := ReadQueue(ctx, s, QueuePrefix, slot, QueueRange{Limit: 1, EverySlot: true})
-	stamps := make(QueueStamps, len(page.Entries))
-	for i := 0; i < len(page.Entries) && err == nil; i++ {
-		stamps[page.Entries[i].Name] = string(page.Entries[i].Value)
-	}
-	return stamps, err
-}
-
 // Enqueue writes a new record. Unlike a Swap, it is refused by a shard whose format has no pinned spaces.
 func Enqueue(ctx context.Context, s Store, by Writer, key Key, value []byte) error {
 	w := by.write(key)

@@ -19,7 +19,6 @@
 //	n                    the mark of the latest restore
 //	o                    engine.OriginKey
 //	p                    the point at which the rows stood when each of their clocks ended
-//	q name               the stamp of some spaces' queues
 //	r space slot name    a record
 //	s client             a session: the verdicts that a client may ask for again
 //	t time id            a tail: the part of a value that is gone at that time

@@ -14,9 +14,7 @@ func (v *View) readQueue(r *kv.Request) kv.Answer {
 	page := kv.QueuePage{Instant: v.head.instant, Generation: v.generation.number, Began: v.generation.began}
 	page.Next.From.Space = space
 	slots := []int{r.Key.Slot()}
-	if wanted.EverySlot && space == kv.QueuePrefix {
-		slots, page.Entries = nil, v.queueStamps()
-	} else if wanted.EverySlot {
+	if wanted.EverySlot {
 		slots = v.queueSlots(space)
 	}
 	for _, slot := range slots {
