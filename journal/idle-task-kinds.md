@@ -1,7 +1,7 @@
 # Idle kinds of task
 
-**This design is not in the product.** With it, the simulation of tasks in `internal/store/sim` never ends, and the cause has not been found. It was taken out, and is kept as [a patch](patches/idle-task-kinds.patch).
-The hung test used almost no CPU, so something waits for ever. The tests and figures below are of that patch.
+**This design is not in the product.** With it, the simulation of tasks in `internal/store/sim` never ends. It was taken out, and is kept as [a patch](patches/idle-task-kinds.patch).
+Goroutines wait on the mutex of a `sync.OnceValue` in `Watch.stamp`, and `synctest` does not advance its clock while one waits on a mutex. A channel in its place is the likely fix, and has not been tried. The tests and figures below are of that patch.
 
 With 93 kinds of task and none stored, a shard's leader used a quarter of a core, and over one core after a burst. Each kind was polled twelve times a second, and counted by the leading
 manager with six reads every 3 s. After a burst each of those reads also passed the deleted rows.
