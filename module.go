@@ -65,7 +65,8 @@ func Resumable() Option {
 // answer, not even after a write has returned, though they may cache what they have read.
 //
 // The runtime may then run them for work that never takes effect, such as a copy of a request (docs/trying-releases.md).
-// The module's tasks, Background and Job are not covered, and may have any effect.
+// The module's tasks and jobs are not covered, and may have any effect. The contexts of its open function and of
+// Background can only read, in the module and in whatever they call, since a copy could hand its work to them.
 func Contained() Option {
 	return Option{func(m *decl.Module) { m.Contained = true }}
 }

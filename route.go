@@ -57,7 +57,7 @@ func KeyParam(name string) RouteOption {
 
 // KeyParamOf says that the handler calls a method of a keyed module, with the value of the named path
 // wildcard or query parameter as its key. The runtime then tries to place the two modules together, and a request
-// that must go to another machine goes to that key's owner, where the call is local. It is only a hint, and makes no module keyed.
+// goes to that key's owner, where the call is local. It is only a hint, and makes no module keyed.
 func KeyParamOf[A, R any](method Contract[A, R], name string) RouteOption {
 	return RouteOption{func(r *decl.Route) { r.KeyParam, r.KeyMethod, r.HasKeyMethod = name, method.method, true }}
 }

@@ -1,6 +1,7 @@
 package placewell
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"reflect"
@@ -22,6 +23,8 @@ const (
 	maxConcurrency = 10_000
 	maxTaskTimeout = 24 * time.Hour
 )
+
+var errNoTask = errors.New("this contract was not made by placewell.Task")
 
 // TaskContract is a kind of task, which is a call for later that takes an A. Like a Contract, it refers to no code.
 type TaskContract[A any] struct {
@@ -53,25 +56,42 @@ func (c TaskContract[A]) Name() string { return c.method.Name }
 func (c TaskContract[A]) Send(ctx context.Context, arg A, options ...SendOption) error {
 	how := table.Sending{Parent: TaskID(ctx)}
 	if c.method == nil {
-		return errors.New("this contract was not made by placewell.Task")
+		return errNoTask
 	}
 	for _, option := range options {
-		if option.due != nil && how.Due != nil || option.name != "" && how.Name != "" {
-			return errors.New("a task takes only one of After and At, and one Named")
+		if option.due != nil && how.Due != nil || option.name != "" && how.Name != "" || option.key != nil && how.Key != nil {
+			return errors.New("a task takes only one of After and At, one Named and one Key")
 		}
 		if option.due != nil {
 			how.Due = option.due
 		}
-		how.Name += option.name
+		how.Name, how.Key = how.Name+option.name, cmp.Or(option.key, how.Key)
 	}
 	return table.Send(agent.Lasting(ctx), c.table, arg, how)
 }
 
-// A SendOption says when a task is due, or which work it is.
+// Cancel cancels the unfinished tasks of this kind that were sent with the Key. It is no error if there are none. In a transaction it
+// returns at once, and takes effect only if that commits. Errors are as for Send.
+//
+// An attempt that a replica has already claimed goes on, and later tasks with the key wait for it. It is not retried, and leads to no OnGiveUp.
+// If it is Atomic, it commits before the cancellation or never, so the cancellation may have to wait for it.
+func (c TaskContract[A]) Cancel(ctx context.Context, key string) error {
+	if c.method == nil {
+		return errNoTask
+	}
+	return table.Cancel(agent.Lasting(ctx), c.table, key)
+}
+
+// A SendOption says when a task is due, which work it is, or what its key is.
 type SendOption struct {
 	due  func(now time.Time) time.Time
 	name string
+	key  *string
 }
+
+// Key gives a task a key, of 1 to 1,024 bytes. The tasks of one kind and key run one at a time, in the order in which they were committed.
+// Each waits until the one before it is done, even while that is not yet due, pauses before a retry, or has given up.
+func Key(key string) SendOption { return SendOption{key: &key} }
 
 // After makes a task due after a delay, of up to ten years.
 func After(d time.Duration) SendOption {
@@ -88,7 +108,7 @@ func At(t time.Time) SendOption {
 // One attempt cannot send two such tasks. The name has no effect when a request or a job sends the task.
 func Named(name string) SendOption { return SendOption{name: name} }
 
-// A TaskOption changes how tasks are run. It is Retries, Concurrency, Timeout or Atomic.
+// A TaskOption changes how tasks are run. It is Retries, OnGiveUp, Concurrency, Timeout or Atomic.
 type TaskOption interface {
 	applyToTask(*decl.Module, *task.Kind)
 }
@@ -116,6 +136,31 @@ func (o RouteOption) applyToTask(m *decl.Module, k *task.Kind) {
 // Retries lets a task be attempted up to n more times, after an attempt that failed or was lost. Such an attempt may
 // have done any part of its work, unless the task is Atomic. The pause between attempts doubles from a second to an hour.
 func Retries(n int) TaskOption { return taskOption(func(k *task.Kind) { k.Retries = n }) }
+
+// OnGiveUp replaces a task that gives up by a task of another kind, with the same argument and no key. One transaction does both.
+// The task is then not kept for the operator, and the next with its key may run. Its attempts may have done any part of its work, unless it is Atomic.
+func OnGiveUp[A any](fallback TaskContract[A]) TaskOption { return giveUpOption[A]{fallback} }
+
+type giveUpOption[A any] struct{ fallback TaskContract[A] }
+
+func (o giveUpOption[A]) applyToTask(m *decl.Module, k *task.Kind) {
+	switch {
+	case o.fallback.method == nil:
+		m.Problemf("task %s: OnGiveUp was given a contract that Task did not make", k.Name)
+	case k.Fallback != nil:
+		m.Problemf("task %s: it takes only one OnGiveUp", k.Name)
+	case k.Argument != reflect.TypeFor[A]():
+		m.Problemf("task %s: OnGiveUp needs a task that takes a %v, and %s takes a %v", k.Name, k.Argument, o.fallback.Name(), reflect.TypeFor[A]())
+	default:
+		k.Fallback = &task.Fallback{Name: o.fallback.Name(), Send: func(ctx context.Context, stored []byte, how table.Sending) error {
+			arg, err := table.Argument[A](ctx, k.Table, stored)
+			if err != nil {
+				return err
+			}
+			return table.Send(ctx, o.fallback.table, arg, how)
+		}}
+	}
+}
 
 // Concurrency lets each replica of the module run at most n tasks of the kind at once.
 func Concurrency(n int) TaskOption { return taskOption(func(k *task.Kind) { k.Concurrency = n }) }
@@ -150,7 +195,7 @@ func BindTask[T, A any](c TaskContract[A], run func(T, context.Context, A) error
 }
 
 func (c TaskContract[A]) kind(m *decl.Module, options []TaskOption) *task.Kind {
-	k := &task.Kind{Name: c.Name(), Table: c.table, Concurrency: DefaultConcurrency, Timeout: DefaultTimeout}
+	k := &task.Kind{Name: c.Name(), Table: c.table, Argument: reflect.TypeFor[A](), Concurrency: DefaultConcurrency, Timeout: DefaultTimeout}
 	for _, option := range options {
 		option.applyToTask(m, k)
 	}

@@ -220,20 +220,38 @@ func TestAnAtomicTaskNumbersItsEqualTasks(t *testing.T) {
 func TestWorkThatOutlivesATasksCallGivesTheSameIDs(t *testing.T) {
 	t.Parallel()
 	var seen notebook
-	kept := make(chan context.Context, 2)
+	// Each goroutine begins during its call. One that began later would be refused if its replica had moved meanwhile.
+	type worker struct {
+		work    chan func(context.Context) error
+		results chan error
+	}
+	do := func(w worker, work func(context.Context) error) error {
+		w.work <- work
+		return <-w.results
+	}
+	kept := make(chan worker, 2)
 	config := family(&seen, through(sendNear, "a#1"), through(sendNear, "a#1"))
 	config.Fakes = []placewelltest.FakeMethod{placewelltest.Fake(sendFar, func(ctx context.Context, arg string) (struct{}, error) {
-		kept <- context.WithoutCancel(ctx)
-		return struct{}{}, directly(arg)(ctx)
+		w, detached := worker{make(chan func(context.Context) error), make(chan error)}, context.WithoutCancel(ctx)
+		go func() {
+			for work := range w.work {
+				w.results <- work(detached)
+			}
+		}()
+		kept <- w
+		return struct{}{}, do(w, directly(arg))
 	})}
 	placewelltest.Run(t, config, func(t *testing.T, p *placewelltest.Program) {
 		must.Pass(t, errors.Join(parentTask.Send(p.Context(), ""), p.RunTasks(placewell.DefaultTimeout)))
-		var ctx context.Context
+		var w worker
 		for range 2 {
-			ctx = <-kept
-			must.Pass(t, errors.Join(inOrder(directly("a#2"), directly("a#3"))(ctx), p.RunTasks(0)))
+			w = <-kept
+			defer close(w.work)
+			must.Pass(t, errors.Join(do(w, inOrder(directly("a#2"), directly("a#3"))), p.RunTasks(0)))
 		}
 		expectIDs(t, seen.take(), 3, 2)
-		expectCause(t, inOrder(directly("a"), directly("a"))(ctx), "placewell.Named(")
+		expectCause(t, do(w, inOrder(directly("a"), directly("a"))), "placewell.Named(")
+		must.Pass(t, p.RunTasks(0))
+		seen.take() // The first of the two may have been sent, and is no part of the next layout.
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 	"github.com/placewell/placewell/internal/trial/local"
@@ -142,7 +143,7 @@ func TestAViewerCanOnlyLook(t *testing.T) {
 	}
 	store := must.Have(client.Dialer.Dial(ctx, c.Shards[0][0].Address, rpc.Target{Role: pki.Store, Service: kv.Service}))(t)
 	defer store.Close()
-	for _, op := range []uint16{kv.OpGet, kv.OpSwap, uint16(kv.OpSnapshot)} {
+	for _, op := range []uint16{kv.OpGet, kv.OpSwap, uint16(manage.OpSnapshot)} {
 		if _, err := store.Call(ctx, op, nil, nil); err == nil || !strings.Contains(err.Error(), "a viewer cannot") {
 			t.Errorf("the store's operation %d gave %v", op, err)
 		}

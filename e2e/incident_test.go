@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -196,6 +197,36 @@ func TestARepeatedRollbackDropsADeploy(t *testing.T) {
 	if r := c.history()[3]; r.State != "dropped" {
 		t.Errorf("version 4 is %+v", r)
 	}
+}
+
+// The deploy reads its settings from a pipe, which holds it up as a slow build or upload would.
+func TestARollbackDropsADeployThatHasNotArrived(t *testing.T) {
+	c := startIncident(t, "plain")
+	c.ok(c.deploy("newer", "")...)
+	deploy := c.deploy("warm", `key = "old"`)
+	file := deploy[len(deploy)-1]
+	settings := must.Have(os.ReadFile(file))(t)
+	slow := filepath.Join(t.TempDir(), "settings.toml")
+	must.Pass(t, syscall.Mkfifo(slow, 0o600))
+	said := make(chan string, 1)
+	go func() {
+		_, stderr, err := c.try(append(slices.Clone(deploy[:len(deploy)-1]), slow)...)
+		said <- fmt.Sprint(err, ": ", stderr)
+	}()
+	var pipe *os.File
+	must.Eventually(t, "the deploy reads its settings", func() bool {
+		pipe, _ = os.OpenFile(slow, os.O_WRONLY|syscall.O_NONBLOCK, 0) // It fails until there is a reader.
+		return pipe != nil
+	})
+
+	c.ok("rollback")
+	must.Have(pipe.Write(settings))(t)
+	must.Pass(t, pipe.Close())
+	contains(t, <-said, "exit status 1", "version 4 was dropped: overtaken by a rollback, version 3")
+	expect(t, c.gateway+"/who", "plain old")
+
+	c.ok(deploy...)
+	expect(t, c.gateway+"/who", "warm old")
 }
 
 // The fix's patience is a third of the time that a process has to close.

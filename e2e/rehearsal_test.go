@@ -10,7 +10,7 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/enrol"
 	"github.com/placewell/placewell/internal/manager/admin"
-	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 	"github.com/placewell/placewell/internal/trial/local"
@@ -55,7 +55,7 @@ func TestARehearsalGetsNoServerOfTheRealCluster(t *testing.T) {
 	command := &admin.Client{Dialer: &rpc.Dialer{Credential: credential}, Managers: []string{own.Address}}
 	defer command.Close()
 	contains(t, fmt.Sprint(command.AddShard(t.Context(), strings.Split(addresses(c.Shards[0]...), ","))), "another cluster")
-	shards := kv.NewClient(command.Dialer, 1)
+	shards := manage.NewClient(command.Dialer, 1)
 	defer shards.Close()
 	_, err := shards.Describe(t.Context(), store.Address)
 	contains(t, fmt.Sprint(err), "another cluster")

@@ -15,6 +15,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/enrol"
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 	"github.com/placewell/placewell/internal/trial/local"
@@ -25,7 +26,7 @@ func (c cluster) storeClient() kv.Store {
 	file := must.Have(enrol.Load(c.credential, pki.Admin))(c.t)
 	managers := &admin.Client{Dialer: &rpc.Dialer{Credential: must.Have(file.Credential())(c.t)}, Managers: file.Managers}
 	defer managers.Close()
-	store := kv.NewClient(managers.Dialer, rand.Uint64())
+	store := manage.NewClient(managers.Dialer, rand.Uint64())
 	c.t.Cleanup(store.Close)
 	store.SetMap(must.Have(managers.Stores(c.t.Context()))(c.t))
 	return store

@@ -30,7 +30,7 @@ func TestTutorial(t *testing.T) {
 		cmd.Dir = o.dir
 		cmd.Env = append(os.Environ(), "PATH="+filepath.Dir(placewell)+":"+os.Getenv("PATH"), "PLACEWELL_CREDENTIAL=", "no_proxy=*")
 		out, err := cmd.CombinedOutput()
-		if err != nil {
+		if shownToFail := strings.Contains(step[2], "was dropped"); (err != nil) != shownToFail {
 			t.Fatalf("%s\n%v: %s", step[1], err, out)
 		}
 		contains(t, string(out), strings.Split(step[2], "\n")...)

@@ -126,8 +126,9 @@ func TestAFleetWhoseServersAreDeadInOneZoneIsNotToldThatItWouldSurvive(t *testin
 	c.awaitStatus("the whole fleet would survive", func(s status) bool { return s.ZoneLoss != nil && s.ZoneLoss.Survives })
 	c.Managers[0].Kill()
 	c.Shards[0][0].Kill()
+	// The store server may be missed first, and the forecast then names its shard.
 	c.awaitStatus("the forecast counts the dead", func(s status) bool {
-		return s.ZoneLoss != nil && !s.ZoneLoss.Survives && s.ZoneLoss.MembersDown == 1
+		return s.ZoneLoss != nil && !s.ZoneLoss.Survives && s.ZoneLoss.MembersDown == 1 && s.ZoneLoss.Stops == "the managers"
 	})
 	contains(t, c.ok("status"), "it would stop the managers, with 1 of that group already out of service")
 }

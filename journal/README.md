@@ -27,6 +27,8 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [roofline](roofline.md) | What a request must cost on a one-core machine, and what is left to gain |
 | [least-path](least-path.md) | The least that a request, a call and a write need, and what each layer earns |
 | [request-account](request-account.md) | A request's CPU and packets by purpose, beside the floor's |
+| [ordinary-program](ordinary-program.md) | A user's program beside its twin on PostgreSQL, and quicker indexes |
+| [large-messages](large-messages.md) | The copies of a large body or result |
 | [single-processor](single-processor.md) | Why a process with light work keeps one processor |
 | [rollout-phases](rollout-phases.md) | What each phase of a rollout costs |
 | [rollout-speed](rollout-speed.md) | Where a rollout's time goes, starting modules on trusted sizes, and what requests feel |
@@ -40,9 +42,13 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [gains-on-real-hosts](gains-on-real-hosts.md) | What the deferred commit, the proxy and the new start gain on 24 and 600 machines |
 | [lone-reads](lone-reads.md) | A lone reader does not wait for company |
 | [trying-releases](trying-releases.md) | Copies of real requests before a cut: their data, why they are harmless, and the verdict |
+| [kept-contexts](kept-contexts.md) | Why a copy cannot write with a context that its module has kept |
 | [contained-modules](contained-modules.md) | One declaration for no outside effects |
 | [rehearsals](rehearsals.md) | Zones and rollouts of v0.7.0 on real machines |
+| [rehearsing-the-target](rehearsing-the-target.md) | Machines of eight cores, a full store, an hour of rollouts, and 600 machines again |
 | [sick-machines](sick-machines.md) | Steering around a frozen, slow or lossy machine |
+| [giving-way](giving-way.md) | Letting urgent calls go first on a full core |
+| [stalling-hosts](stalling-hosts.md) | Keeping a booking off the hosts that a hypervisor starves |
 | [earlier-figures](earlier-figures.md) | Measurements of single parts, with their methods |
 | **Calls** | |
 | [process-cost](process-cost.md) | What a request costs the user's process on cold machines, and what shortened it |
@@ -56,6 +62,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [monitor-thread](monitor-thread.md) | Sockets that do not wake Go's monitor thread |
 | [choosing-peers](choosing-peers.md) | Subsets of replicas, owners of keys, and when to dial |
 | [recursion](recursion.md) | A depth that costs a call nothing, stopping a fan-out, and deadlines that do not grow |
+| [slow-replica](slow-replica.md) | Limiting a replica whose calls are far slower than the others' |
 | [stalled-calls](stalled-calls.md) | Finding hung, spinning and leaked calls from counters |
 | [idle-task-kinds](idle-task-kinds.md) | Stamps that spare the store the polls of tasks that are not due |
 | [task-ids](task-ids.md) | How a task that runs again gives its children the same IDs |
@@ -63,7 +70,10 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | **The gateway** | |
 | [ledger](ledger.md) | Running an idempotency key once, in two writes |
 | [overlapped-claims](overlapped-claims.md) | Writing a key's claim and answer during the request's hops |
+| [slow-shard](slow-shard.md) | Why a slow shard got three times its load, and how its clients now pace it |
 | [admission](admission.md) | One rule for overload, with priorities and fair shares |
+| [storm-of-dials](storm-of-dials.md) | Stopping work at the first late handshakes, and why 3× still fails |
+| [flood-of-dials](flood-of-dials.md) | Recovering from a storm that was not stopped, by limiting the rate of answered dials |
 | [overload-connections](overload-connections.md) | Stopping a storm of connections, and shedding at the proxy |
 | [overload-handshakes](overload-handshakes.md) | Where a storm's CPU goes, handshakes as its signal, and turns for TLS |
 | [overload-echoes](overload-echoes.md) | Why refusals return after a burst, and a cure that was not shown to be better |
@@ -72,6 +82,8 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [overload-dials](overload-dials.md) | Counting dials, pools that stay stuck, and why 3× still fails |
 | [load-balancer](load-balancer.md) | Keeping HAProxy to the plan, and entering at a key's owner |
 | [proxy-routing](proxy-routing.md) | One way to run HAProxy: keys in buckets, tickets, and what a request costs it |
+| [proxy-recovery](proxy-recovery.md) | Why HAProxy stayed down after a shortage of CPU, and what HTTP/2 would cost |
+| [crowds-at-the-proxy](crowds-at-the-proxy.md) | Gateways mark a crowd, and the proxy throttles it |
 | [following-the-day](following-the-day.md) | The machines needed, readiness, and a day with an autoscaler |
 | [express-lane](express-lane.md) | Plain HTTP/1.1 without net/http, and handing it the rest |
 | [gateway-cost](gateway-cost.md) | What a request touches in its gateway on real machines, and how much of that could go |
@@ -115,6 +127,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [transactions-in-programs](transactions-in-programs.md) | Who commits, the outcome `aborted`, and where a booking's CPU goes |
 | [outer-context](outer-context.md) | Why work on a transaction's outer context waits for its body |
 | [tasks](tasks.md) | How tasks are stored and claimed |
+| [keyed-tasks](keyed-tasks.md) | Tasks that run in order, and can be cancelled |
 | [copied-tables](copied-tables.md) | A table in every machine's memory with a bound on its age, and `import` |
 | [indexes](indexes.md) | Why indexes are declared by fields, and tolerate stale entries |
 | [booking-cost](booking-cost.md) | Where an atomic booking's CPU goes, and writes that travel together |
@@ -129,6 +142,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [placement-cold-start](placement-cold-start.md) | Placing a program that has never run |
 | [placement-pulses](placement-pulses.md) | A load in pulses, and eight nearly full machines |
 | [placement-luck](placement-luck.md) | Why one workload ended in different layouts, and the least round trips of a booking |
+| [critical-layout](critical-layout.md) | The fewest calls for a booking, a genetic search, and a lost zone's survivors |
 | [placement-speeds](placement-speeds.md) | Unequal machines, and balance on a full fleet |
 | [saved-traffic](saved-traffic.md) | A new cluster's first regrouping, saved traffic, and a first layout under two leaders |
 | **Replication and the store** | |
@@ -183,7 +197,11 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [pairs-of-events](pairs-of-events.md) | Whether service returns after each pair of ordinary events |
 | [check-hidden-bytes](check-hidden-bytes.md), [check-keys](check-keys.md), [check-uploads](check-uploads.md) | Model-labelled checks of hidden bytes and cursors, of keys and task IDs, and of uploads and hidden settings |
 | [check-old-disks-and-standbys](check-old-disks-and-standbys.md), [check-crash-marks](check-crash-marks.md) | The same for old disks and PostgreSQL's standbys, and for the marks by which a crashed replica counts |
+| [check-quicker-indexes](check-quicker-indexes.md) | The same for the quicker indexes and large messages |
+| [check-critical-layout](check-critical-layout.md) | The same for the placement of critical routes |
+| [check-the-judge](check-the-judge.md) | The same for the statistics of the judge and of copies, and for the judge's changed tests |
 | [check-earlier-releases](check-earlier-releases.md), [check-founding-and-forecasts](check-founding-and-forecasts.md) | The same for refused upgrades and merged records, and for founding, verdicts and forecasts |
+| [check-slow-shard](check-slow-shard.md) | A slow shard, through deploys, moves and crashes |
 | [check-backup-order](check-backup-order.md) | The same for the backup's order and lost files |
 | [checker](checker.md) | Judging a run from many hosts, and sabotage that proves it can fail |
 | [load-generator](load-generator.md) | An open-loop client that never resends unseen |
@@ -196,13 +214,18 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [fast-checks](fast-checks.md) | The checks side by side, the managers' tests in simulated time, and tests that failed now and then |
 | [check-errors](check-errors.md), [check-records](check-records.md), [check-store](check-store.md), [check-groups](check-groups.md), [check-promises](check-promises.md), [check-faults](check-faults.md), [check-callers-and-settings](check-callers-and-settings.md) | Model-labelled attempts to break each rule of v0.7.0 |
 | [check-copies-of-requests](check-copies-of-requests.md) | A model-labelled attempt to give a copy of a request an effect |
+| [check-storm](check-storm.md) | A storm of dials through deploys, crashes and a restore |
+| [check-proxy-crowds](check-proxy-crowds.md) | A model-labelled check of the proxy's throttle through upgrades, stalls and a restore |
 | [check-copied-tables](check-copied-tables.md) | A model-labelled attempt to get an old or uncommitted value from a copied table |
 | [check-backup](check-backup.md), [check-moves](check-moves.md), [check-overload](check-overload.md), [check-path](check-path.md), [check-rollouts](check-rollouts.md), [check-transactions-in-programs](check-transactions-in-programs.md), [check-transactions-in-the-store](check-transactions-in-the-store.md), [check-zones](check-zones.md) | Model-labelled attempts to break the new features of v0.7.0 |
 | [check-handshakes](check-handshakes.md), [check-idle-class](check-idle-class.md), [check-indexes](check-indexes.md), [check-manual](check-manual.md), [check-secrets](check-secrets.md), [check-tasks](check-tasks.md), [check-writes](check-writes.md) | The same for tasks, indexes, the manual and the later work on speed |
 | [check-meetings](check-meetings.md) | Where transactions, counters, tasks and indexes meet moves and restores, and where the changes of v0.9.0 meet each other |
+| [check-slow-replicas](check-slow-replicas.md) | A model-labelled check of the limit on a slow replica |
+| [check-keyed-tasks](check-keyed-tasks.md) | A model-labelled check of tasks with a key |
 | [check-deferred-writes](check-deferred-writes.md) | A model-labelled check of the writes that go with a commit |
+| [check-last-fixes](check-last-fixes.md) | A model-labelled check of the last fixes before v0.9.0 |
 | [check-cases](check-cases.md) | A model-labelled run of every script that shows a former bug |
-| [promises](promises.md) | A model-labelled list of the promises of v0.7.0 |
+| [promises](promises.md) | A model-labelled list of the promises of v0.9.0 |
 | [promises-settled](promises-settled.md) | The 52 places where its manual promised less than the brief, or contradicted itself |
 | [changed-tests](changed-tests.md) | A model's review of the tests that changed after v0.5.0 |
 | [fault-tracing](fault-tracing.md) | Tying each failed request to a machine, and the fault goals at peak load |

@@ -1,6 +1,6 @@
 # Admission: one rule, with priorities and fair shares
 
-This replaces the designs of [overload](overload.md) and the six entries that continue it.
+This replaces the designs of [overload](overload.md) and the six entries that continue it. Its way of meeting connections has [since been replaced](storm-of-dials.md).
 
 **The problem.** A cut-off zone [collapsed a fleet](zone-cut-collapse.md) at 0.6 of peak, because gateways refused a burst that they could serve. A crowd of quotes left 41% of bookings served, and one greedy customer 34%.
 

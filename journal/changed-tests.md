@@ -164,3 +164,26 @@ A model that wrote none of these read every test that lost a line. No test was r
 `TestALostCallDoesNotWaitForTheLinksNextUseOnceItHasTimedOut` failed 3 to 6 runs in 100 on a busy host, at 31b38d3b too. Its call was answered within
 2 ms, so it had taken the stream, and the loss that the test sets up had not happened. The set-up now repeats until a call is lost. What must
 follow from the loss is unchanged.
+
+## Changes after b3920d80
+
+A model that wrote none of these read every test that changed, and searched the diffs for new skips and looser limits. Every verdict is model-labelled.
+
+| test | verdict |
+| --- | --- |
+| `TestAShardWhoseCommitsTakeOverASecondAbortsNothingAndLoadsNoOther` | Stricter in the end. Its lag was first lowered from 1.3 s to 1.1 s, since it failed by chance, and it then passed in 3 runs of 4 with the whole fix taken out. It now has three shards, a lower rate, a lag of 1.4 s and two more assertions. That form failed in 3 runs of 3 without the fix, and passed in 21 of 21 with it |
+| `TestAGoodBuildStandsIfADependencyFailsJustAfterItsCut`, and a row of `TestADependencyThatFailsNearTheCut` | **Reversed, with the rule.** The same input must now be rolled back within 9.5 s, as in v0.8.0, and the manual says so. The store's failure has a test of its own |
+| The trial's check of rollouts | **Slightly looser.** It accepts one message, for a cut that comes as its own traffic ends. Two new cases show that it accepts no other message, and no earlier cut |
+| The store's simulation | **Covers less.** Its managers no longer move leads, which they did only on a slow host. No assertion changed, and none did for its simulated clock |
+| The sabotage `countdown-keeps-blue` | It is now caught by a test of the managers. The audit had already ceased to catch it. `copy-too-old` now runs a workload that has a copied table |
+| `TestAnOutageDelaysTheExpiryOfNoLaterRecord`, `TestADeployIsComparedWithABuildOfThePreviousRelease` | Stricter. They were expected failures |
+| `TestAShardThatWasDownForLongComesToBelieveTheDate`, `TestANewLeaderDoesNotStartTheSevenDaysAgain` | As strict. They expect the same days, for a table whose expiry is long enough to need that rule |
+| `TestAWriteThatReturnsAtOnceWaitsForNoOtherTransaction` | As strict. The holder is released only after the body has returned, so a write that waits still fails it |
+| `TestANodePassesOnTheCompressedBytesThatItGot`, `TestARequestWaitsForItsTurnsAtOnceAndKeepsMostOfItsTime` | As strict. Only their set-up follows the code |
+| `TestAFleetWhoseServersAreDeadInOneZoneIsNotToldThatItWouldSurvive` | As strict. It waits for what it then asserts |
+| `TestEachKindOfBadBuildIsUndone`, `TestABusyPortIgnoresMostNewConnectionsUntilItCatchesUp` | Stricter, by one case each |
+
+One new test skips. `TestGivenUpTasksThroughFaults` does so under the race detector, and runs in the check `store-sim`.
+
+The new tests that use chance or real time were repeated on two busy cores, without the race detector, and none failed. Those of tasks' turns ran 200 times, those of pacing and forwarding 100 times, and the slow shard's three 28 times.
+Those of compression, maps, floods and the port ran 50 times, and the leak's 30 times. `TestGivenUpTasksThroughFaults` needs a refund, and had at least 7 in each of 30 runs. `TestARollbackDropsADeployThatHasNotArrived` ran 5 times.

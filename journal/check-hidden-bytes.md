@@ -28,3 +28,15 @@ The test of a new spelling keeps its assertion under `TrustMethods`, and adds th
 ## The contract on derived fields
 
 It was not refuted. The one rule that the author had not listed is to refuse a new index on a field that the serving version lacks. That refuses the correct program whose field records an earlier fact.
+
+## The refusal of a deploy that could give a map's bytes an order
+
+Another model tried this on real processes, with a type that stores ports as a set in one build and as a list in another. Its findings are model-labelled.
+
+- **It lost an order.** The list's build stored eight ports. The next build had no such field, and the set's build then took it back with `--revive`. That deploy was compared only with the last build, which lacked the type,
+  so it was neither refused nor warned of. After one `Update`, the list's build read the ports shuffled. By reading, the same holds if the last build was made with v0.8.0, which describes no types.
+  The author then fixed the first, and [says why the second stays](hidden-bytes.md).
+- A direct deploy was refused in both directions, and so was a renamed type. The set's own build was deployed three times, and 160 updates of sets of up to 16 ports were never refused.
+- **The argument on a copy under another key holds for a copy, and not for a move in one transaction.** That does drop stored bytes. And the runtime sees one holder go and another of its type come, which it already refuses within a record.
+
+It did not try gob, protobuf, PostgreSQL or a restore.

@@ -34,6 +34,10 @@ It most likely stopped around its first pause, which lasted 2 s, and not after s
 A node that is up returns from `Run` only on a signal, or if its listener for members is closed. An error of the public port is logged and retried, and would not cost it its lease.
 That leaves a panic outside a request, or a signal from outside. Reading the link, the lease, the supervisor, the store's client and the connections found no such panic.
 
+A later search, shortly before v0.9.0, paused eight nodes 8,724 times under keyed load and deploys, for 0.1 to 2.7 s each, with a lease of 2 s. Half of the pauses stopped only the node, and half its processes too.
+No node exited, and each served afterwards. That makes over 11,000 pauses since the one case, and [the only known way](bugs/late-refusal-closes-port.md) for a paused node to stop accepting has gone with its mechanism.
+So it is no longer listed as a known issue, though its cause was never found.
+
 ## The changed tests
 
 `TestOnlyAKillNeitherForMemoryNorByTheNodeIsFromOutside` keeps its three steps and adds one, and `TestTheKernelCountsItsKills` still fails if the count cannot be read. Both are as strict as before. That is a model-labelled verdict.

@@ -34,3 +34,17 @@ The pages on operations and data each held several topics, and the rules for dat
 The manual is no shorter for it, since its rules were kept. The page on faults still gives the thresholds of the runtime's detectors, because those are the rules in force.
 
 The dashboard's picture is of `trial workloads/larkspur.json --machines 9 --managers 3 --zones 3 --rate 200 --memory-scale 0.05 --time-scale 0.5`, in headless Chromium at a width of 1,440.
+
+## Five jobs, with only the manual
+
+A model that had never seen the project got the manual and the command, and did five jobs on real processes: a transaction across two modules, a change of a stored type, stopping a wrong price, draining a zone, and a restore to an instant.
+It finished all five, in about four minutes. It did not try a rollback, the restore of one table, or held tasks.
+
+| Where it stumbled | What was done |
+| --- | --- |
+| `await` takes members with spaces between them, and `restartable` with commas. The page on zones showed neither. | It now shows both. |
+| `deploy --again`, typed as shown, lacks its program. | The page and the message name it. |
+| The backup's directory must exist. | The page says so. |
+| The page on tables gave no import path. | It does. |
+| Only the page on recovery said that a restore makes every earlier key `unknown`. | The page on backups links to it. |
+| No page shows how to try zones on one host, and `up` has no flag for that. It built nine commands from `--help`. | **Nothing yet.** |

@@ -1,9 +1,101 @@
 # A check of the promises, from outside
 
+## v0.9.0
+
+A model that wrote none of the code brought [the promises](promises.md) up to date, recorded what clients sent and got on real processes, and held the record to that list. All verdicts are model-labelled.
+**No run lost data, ran anything twice or gave a wrong answer. One promise was broken, once:** [a retry was told `unknown` after its key was `done`](bugs/retry-is-unknown-after-done.md). That bug is open.
+
+### The record
+
+Each cluster had 6 managers, 12 store servers and 4 nodes in three zones, each in a network namespace, on four cores. Leases were 5 s, and spares healed after 10 s. Clients sent 150 requests a second, or 100 in the first run.
+A request is a random script over tables, a copied table, indexes, counters, and tasks with and without keys. A third of the attempts went through the shipped HAProxy file, and a third over HTTP/2. One first attempt in 15 hung up.
+
+Every module that serves requests is `Contained`. The builds add and remove fields, convert the keyed tasks' argument and the table that they write, answer wrongly, or fail a third of their requests.
+Deploys, rollbacks, moves of slots, changes of shards and drains go on beside the faults. A restore takes the store back a few seconds under load. The checker shares no code with the trial or the audit, and is not in this repository.
+
+| Run | Commit | Attempts | Faults | Deploys | Restores | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| Calm, with a crowd | b3920d80 | 18,833 | 0 | 8 | 1 | Failed four ways, all the checker's: A, B, C and D below. Its builds also lacked `--expect-change` for removed fields, so copies rightly dropped them |
+| 163 moves of slots | b3920d80, with more text in conflicts | 15,152 | 0 | 0 | 0 | Failed by A, and passes with that mended |
+| Zones killed, cut off and paused | b3920d80 | 38,450 | 7 | 6 | 1 | Failed by E and F, and passes with those mended |
+| Nodes | b3920d80 | 32,554 | 11 | 7 | 1 | Passed |
+| Stores and managers | b3920d80 | 34,831 | 11 | 7 | 1 | Passed |
+| Calm, with a crowd through a restore | ad08ce33 | 32,778 | 0 | 6 | 1 | Failed by G and H |
+| Zones | ad08ce33 | 29,451 | 7 | 9 | 1 | **Failed: the retry above** |
+| Nodes | ad08ce33 | 32,549 | 11 | 7 | 1 | Passed |
+| Stores and managers | ad08ce33 | 27,859 | 9 | 5 | 1 | Passed |
+| Calm again, with G and H mended | ad08ce33 | 29,053 | 0 | 6 | 1 | Passed |
+| A crowd while a good build is judged | ad08ce33 | 19,643 | 0 | 1 | 0 | Passed |
+| Lost packets and short pauses | ad08ce33 | 10,764 | 5 | 0 | 0 | Passed |
+
+The faults were kills, pauses, partitions, lost packets, old and empty disks, lost crash marks, and a crash beside a member that was cut off. In one, that member came back with an old disk while the only other holder of the commits was dead.
+
+| Promises | What the record must show |
+| --- | --- |
+| BRF-13 to BRF-20, KEY-1, KEY-7, TXN-1 to TXN-10, CNT-1 to CNT-5, IDX-1 to IDX-5, TSK-1 to TSK-8, DEF-1, HAP-1 | The rules of the check of v0.7.0 below, with deferred writes, the proxy and HTTP/2 in use |
+| LIN-1 to LIN-5, TSK-11, TSK-12 | A key's attempts do not overlap, and their order joins the serial order with no cycle. A cancelled task does not start or commit, and any other runs or is replaced once. In three runs, 110 tasks crossed the change of their schema |
+| COP-1 | A recent read has every write that was confirmed over a second before it, and nothing that was not committed |
+| TRY-1, TRY-3 to TRY-5 | Copies run under IDs of their own, which no answer, record or task has. The wrong build meets no client, and a like one is not dropped |
+| JDG-1, JDG-2 | The failing build is rolled back, and a good one is not |
+| OVL-1 to OVL-3 | With three times what one record can pass, two thirds of the sheddable requests are refused, and none of the others |
+| HAP-2 | Most requests go straight to their keys' owners. It was 96% or more |
+| MRK-1, MRK-3, HID-1, HID-2 | A shard commits within 5 s of such a crash, and loses nothing by an old disk. No field or byte of another build is dropped |
+| BAK-4, BAK-6 | A restore keeps every write from before its instant, and none from after. No key runs again |
+
+### Where the checker was wrong
+
+| | What it reported | Why that is no bug |
+| --- | --- | --- |
+| A | A conflict with no writer | A short `TakeOrAbort` is a read of the counter, which a give beside it spoils. The checker knew that only of `Take`. We first blamed a move of slots, since one had ended in that instant, and a build that names the key in its conflicts showed the counter. Two earlier runs had aborts that nobody attributed, and this is the likely cause. We did not have their records |
+| B | Two aborts without a fault | Calls side by side sent and cancelled one key, and met a lock. That is a conflict |
+| C | A failed write | A build was refused a change to bytes that it cannot read, as promised |
+| D | `running` after a restore | A request that was under way keeps its claim until that ends, and its key is then `unknown`. The manual says only `unknown` |
+| E | A zone that was cut off went on serving | Healing had moved most managers into it |
+| F | A rollout stood still while a zone was paused | It was being judged, which may take a minute |
+| G | A good build was rolled back | It failed 3% of a route, by reading an index that was not yet filled |
+| H | A late retry was refused | Its route's `Timeout` is 30 ms |
+
+Two things are within the manual, but may surprise an operator. A restore while the failing build was being judged said that its version was dropped, and then served the same build again, unjudged.
+And a good build was called `doubtful` for 5 refusals in 10 requests of a sheddable route, on which a crowd had come and gone and the old version had had no requests.
+
+### Sabotage
+
+`.ci/sabotage` caught all 27 of its patches, in three batches that took 28 minutes on four cores. Three patches were stale, and seven are new. In a first run of the old script, `copy-too-old` was missed, since its workload had no copied table.
+`countdown-keeps-blue` now goes to the test that always catches it, since the audit [had missed it twice](scheduled-cut.md). The audit was not tried on it again.
+
+The record was also run on four builds, each with the breaks of one group below.
+
+| Build | Break | What the record showed |
+| --- | --- | --- |
+| 1 | `mirror-writes` | 51 of 124 counters had the wrong sum |
+| 1 | `copy-too-old` | 1 of 1,554 recent reads was too old |
+| 1 | `line-cancel-spares-parked` | Cancelled tasks started, in 61 of 594 checks |
+| 1 | `priority-reversed` | 3 of 80 critical and ordinary requests were refused |
+| 1 | `hidden-bytes-dropped` | 1 of 310 writes was lost |
+| 1 | No crash mark is kept | Only 24 of 63 keyed requests were served after the crash |
+| 2 | `commit-misses-a-receipt` | 3 of 2,171 confirmed writes were lost |
+| 2 | `line-cancel-ends-replacement` | 22 of 185 tasks never ran |
+| 3 | `mark-of-an-old-disk`, with no witness needed, and `deferred-not-barred` | The shard stopped as having gone back in time. The checker gave no verdict and was stopped. It now has a rule for that, which has not been seen to fail |
+| 4 | `deferred-not-barred` | 7 of 3,197 confirmed writes were lost. The last run in the first table has the same faults and no break |
+
+### What was not checked
+
+- PostgreSQL, `recover`, lost power, full disks, wrong clocks, upgrades, TLS to clients, streams, uploads, redirects, `Settle` and secrets.
+- Overload of the CPU, greedy callers, a slow shard, the proxy's own throttle, and the judge's tests of latency, CPU and memory.
+- The IDs of tasks that tasks send, `import`, and whether the copies' report hides data.
+- What a request or task that a restore undoes had read. Only its writes were judged.
+
+### The older checker
+
+The other checker of v0.7.0 has streams and hot keys, and no transactions. Its first build failed, on a helper that moves leads and no longer compiles. Without that, `calm` and `chaos` passed on ad08ce33,
+with 61,241 attempts, 37 faults and 7 cuts. Its other scenarios were not run.
+
+## v0.7.0
+
 A model that wrote none of v0.7.0 listed [the promises](promises.md), recorded what clients sent and got on real processes, and held the record to that list.
 Its two checkers share no code with the trial. All verdicts are model-labelled. **No judged run lost data or gave a wrong answer.**
 
-## Under load
+### Under load
 
 Each cluster had five managers, six nodes and up to four shards, with every member in a network namespace. `jitter` had 56 nodes, so that followers timed its three cuts.
 Most runs sent 30 to 250 operations a second, two or three runs at a time on six busy cores. Each attempt was checked against the program's own log of what ran.
@@ -35,7 +127,7 @@ The candidate ran `calm`, `bankcalm`, `bankchaos`, `cuts`, `heal`, `reshard`, `r
 
 Sixteen registers or counters took too long to judge.
 
-## Runs that did not pass
+### Runs that did not pass
 
 | Runs | What happened |
 | --- | --- |
@@ -49,13 +141,13 @@ Sixteen registers or counters took too long to judge.
 
 The last two are not in the counts.
 
-## Sabotage
+### Sabotage
 
 The checker caught all of 14 broken builds. Six are `lost-swap` and the five `task-` patches in [patches/sabotage](patches/sabotage). The others leave reads unchecked, let a call overtake
 a write, give outside the transaction, oversell, report a false shortage, keep a unit through `Delete`, skip a key in `Scan`, and miss a move in an index.
 It missed `lost-swap` and the overtaken write in 20 s without faults, and caught them with faults and a hot key, the second only once in 1,595 scripts.
 
-## What was not checked
+### What was not checked
 
 - Declared errors, the outer context, a transaction's limits and its gRPC answers (CALL-27 to CALL-33, TXN-10 to TXN-16).
 - Clock changes and missed times in schedules, changes to a task's type, and that restored tasks are held (TSK-10 to TSK-12).
@@ -67,7 +159,7 @@ It missed `lost-swap` and the overtaken write in 20 s without faults, and caught
 Reading found no bug. It covered transactions, tasks, indexes and records in the agent, the gateway's ledger and identities, the client, healing, the store's keeper, and the
 product's changes from 3ec4e7fd to the candidate. It left out `travel`, overload, the planner, evacuation and most of the node.
 
-## The cases
+### The cases
 
 Of 185 cases on 4e7c577, 161 were right at once, with five running at a time on six busy cores. None of the other 24 shows a regression.
 
@@ -80,7 +172,7 @@ Of 185 cases on 4e7c577, 161 were right at once, with five running at a time on 
 | full-store-stays-full, postgres-checkpoint-skips-standby | Their set-up missed its moment. | The first is right on d2c7344. The second is right on bc59858, at its third try. |
 | streams-take-every-descriptor | Starvation, it seems: the node held all 4,096 descriptors at a load average of over 100. | Right in four runs of four, with about as many descriptors as v0.6.0. The limit on connections closes only idle ones, in both releases. |
 
-## What earlier runs found
+### What earlier runs found
 
 On 4e7c577, c4041d2 and bc59858, 22 runs with 1,285,701 attempts and no transactions broke no rule. Other runs found these:
 

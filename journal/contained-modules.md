@@ -13,7 +13,7 @@ that sends mail, charges a card, or counts in memory what it has sold. The runti
 | Watching for sockets and files | It guesses, and memory cannot be watched |
 | **One option on the module, `Contained`** | Chosen |
 
-**What it covers.** It speaks of methods and routes. Tasks, `Background` and `Job` run only for committed work or for none, so they are where a
-contained module puts its outside effects. Logs, traces and metrics are not effects. A module without the option stops any such work at its door.
+**What it covers.** It speaks of methods and routes. Tasks and jobs run only for committed work or for none, so they are where a
+contained module puts its outside effects. Its `Background` [can only read](kept-contexts.md). Logs, traces and metrics are not effects. A module without the option stops any such work at its door.
 
 **Formats.** `control.Program.Contained` lists the modules. A member of v0.8.0 drops the field, which leaves the modules undeclared, and that is safe.

@@ -56,7 +56,7 @@ The whole cluster had three cores of a host whose load average was 40 to 100, so
 
 | | Goal | 500,000 rows | 5 million rows |
 | --- | --- | --- | --- |
-| A read of a random key in a real process, decoded | Under 1 µs | **1.7 to 1.8 µs**, and up to 2.8 before the decoder's last change | **2.1 to 2.2 µs** |
+| A read of a random key in a real process, decoded | Under 1 µs | **1.7 to 1.8 µs** at first, and 1.2 to 1.5 after the second attempt below | **2.1 to 2.2 µs** at first |
 | A change until the slowest machine reads it, p99, at 5,000 changes a second | 1 s | 236 to 260 ms on 12 machines | 218 to 229 ms on 4 |
 | The store's cores at that rate, with no copy and with one | | 1.06 to 1.14, and 0.94 to 1.12 | 1.46 to 1.56, and 1.25 to 1.27 |
 | A rollback to a version with the table | As with none | 0.81 to 0.86 s, and no record is loaded | 0.85 to 0.88 s |
@@ -69,15 +69,29 @@ The runs with no copy came first, while the store still compacted the import. So
 
 **From 12 machines to 120.** At 5,000 changes a second, 120 nodes filled the three cores, since each took 0.016 of one. The writer then fell behind, and p99 was 0.9 to 1.4 s. So the comparison
 was made with 50,000 rows, of which 1% changed each second. For 5,000 changes the store used 5.2 to 5.8 core-seconds with 12 machines, and 4.2 to 5.2 with 120. At 120, p99 was 241 to 266 ms
-on the root and the eleven newest machines. Nothing was run with 600 machines, 24 shards or 50,000 changes a second.
+on the root and the eleven newest machines. With 500,000 rows and 500 changes a second, the store used 0.62 to 0.64 cores with 12 machines and 0.49 to 0.57 with 120, in three runs of 10 s each, and p99 at 120 was 237 to 250 ms.
+It falls, probably because busy cores make larger batches. Five million rows on 120 machines would need 130 GiB. Nothing was run with 600 machines, 24 shards or 50,000 changes a second.
 
-**A request with seven reads** sends the store nothing. The changes cost it about 0.2 ms each here, as any `Update` does, which at 250,000 requests a second is 4 µs for each.
-Larkspur's requests cost it 310 to 730 µs. That is arithmetic, and no such workload was run at that size.
+**A request with seven reads** sends the store nothing, so the store's cost is that of the changes. With `-copied-machines 4 -copied-quotes 6000`, 6,000 such requests a second ran
+beside 5,000 changes a second, on 500,000 rows. In three runs the store used 153 to 157 µs for each request, and a change was seen within 224 to 233 ms at p99. Larkspur's requests cost it 310 to 730 µs, as measured on another day.
 
 **What stands in the way of 1 µs.** `BenchmarkRecent` began at 3.2 µs, beside other work. Skipping the check of the encoding, trying the fields in their stored order, letting strings share the record's
 bytes and writing plain fields by offset brought it to between 1.0 and 1.6 µs with 1,000 rows, and 1.6 to 2.1 with 500,000. By a profile, over half is decoding nine fields with two allocations, and a quarter is finding and copying the record.
 Loading a record's later cache lines before its size is known gained nothing, and was removed. In a real process 1,000 keys are read hardly faster than a million, and the cause of that was not looked for.
-A decoder compiled for each type, which allocates no value, is the next step.
+
+A second attempt ran each build in turn three times, on a host with a load average of about 50. These are nanoseconds in `BenchmarkRecent`.
+
+| Each on top of the last | 1,000 rows | 500,000 rows |
+| --- | --- | --- |
+| As it was | 1,008 to 1,162 | 1,593 to 1,771 |
+| **Kept:** one loop over the fields in order, a pooled value to decode into, and one checksum of the key | 804 to 1,137 | 1,341 to 1,893 |
+| Not kept: a record's later lines are loaded with its first | 843 to 1,106 | 1,419 to 1,632 |
+| Not kept: [huge pages](patches/copied-huge-pages.patch) | 767 to 1,040 | 1,104 to 1,355 |
+
+An earlier series of the first two rows gave 1,777 to 1,996 and 1,554 to 1,648. So the kept change won five pairs of six, by 10 to 22%. In a real process a read now takes 1.16 to 1.47 µs in six runs, and 0.85 to 1.30 among 1,000 keys.
+With five million rows the change gains nothing: three pairs gave 2,278 to 2,412 before, and 2,246 to 2,638 after.
+**The goal is still missed.** By a profile, 0.7 µs is three waits for memory in series: the slot, the record's start and its rest. Decoding is about 0.45. Huge pages shorten those waits, but Linux
+gives shared memory none by default. `MADV_COLLAPSE` gets them anyway, and can stall the node while the kernel compacts memory. That is too much for a quarter of a microsecond that would still miss the goal.
 
 ## Import
 

@@ -41,3 +41,34 @@ and each is told that it has a part of a core. The trial's clients retry, and it
 
 **The first saving flatters.** Just after noon the number leapt from 42 to 66, and it took 50 s to come back. We did not find out why; it was half a minute after a rollout had ended, and just after a scale-in.
 A fixed fleet would be sized without that spike, so the goal of a quarter is met only narrowly, if at all. The last row counts the spike's cost against the autoscaler.
+
+## The spikes, and a kind that leaves whole
+
+The planner's simulation runs a day in five seconds ([the patch](patches/proxy-lab.patch)), and showed the same spikes. The autoscaler stops its oldest machines, which are mostly of one kind. That kind is then two to four times as busy as the mean,
+and the number multiplied the whole fleet by that, although the planner mends it within a minute by moving a few machines. The number now takes the mean unevenness of five minutes. While the fleet would not survive, it asks for at least one more machine in each zone.
+
+When a whole kind left, its modules got the two replicas of any repair, and up to half of all requests failed for up to 14 s. Machines of the least busy kinds now take the places of those that drain, and those serve until then.
+
+Each cell has five to eight seeds. The saving is against the median fleet at noon, which leaves out the spikes.
+
+| Machines at noon | | Before | The mean unevenness | Drained kinds are refilled too |
+| --- | --- | --- | --- | --- |
+| About 30 | Saved | 13 to 25% | 23 to 28% | 28 to 32% |
+| | The most traffic that failed in a day, s | 0 | 3.0 | 0.07 |
+| About 54 | Saved | 17 to 27% | 26 to 29% | 27 to 30% |
+| | The most traffic that failed in a day, s | 0.29 | 0.29 | 0.11 |
+
+The smaller fleets of the middle column lose a whole kind more often. The last column's planner also had other changes, with which the middle one saved 26 to 30%. A simulated request is never retried. The one failure of the last column that we traced came from a scale-in during a regrouping.
+
+A cap on the unevenness of the moment saved 16 to 33%, and left the fleet unable to spare a zone twice as often. A constant of 1.3 did as well as the mean, but would never learn of a hot key.
+
+These days ran on real processes, on five cores of a busy host, with `-day 7m -day-peak 1200 -day-cores 0.2`. No request failed in any.
+
+| | Before | Now | Now, again |
+| --- | --- | --- | --- |
+| Machines on average, and at the most | 25.8, 42 | 15.6, 18 | 16.7, 24 |
+| The largest single step up | 18, at night | 3 | 3 |
+| Saved against that most | 39%, or 22% against noon's 33 | **13%** | 30% |
+
+Our own tests shared the cores with the first run, so its sizes do not compare. In the second, the night took 12 machines and noon 18. Such a fleet cannot save a quarter: a step is three machines, and the modules need nine.
+A day with the larger fleet of the first table has not been run again.

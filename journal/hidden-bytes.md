@@ -31,16 +31,46 @@ The tests' encodings with a format number, a nonce, gob's map or compression now
 **What is refused, though it is right.** A type that stores the time in seconds, or drops old entries as it reads them, looks like one that lacks a field. It needs `TrustMethods`.
 The option was first for a whole table, and had no effect in a rollback. The tester showed that a rollback was then an outage for such a type. Now it names one type, and always holds.
 
+## An order that only one build keeps
+
+gob and protobuf write a map in any order, so the bytes that they write again are a permutation of the stored ones. I first refused those too. An `Update` of
+such a value then fails at random, with no deploy at all, and such failures were once a known bug. So a permutation counts, but only if this build is seen to write that very value in several ways.
+If a later build stores a list in the same bytes, as protobuf allows, the earlier build gets the same input and gives the same output as for a map. For a while this stood as a bug that could not be ended.
+
+That was a wrong guess about where to look. No *write* can tell the two apart, but a *deploy* can: a build that keeps an order needs somewhere to keep it, so its Go type has other fields.
+
+| Option | Result |
+| --- | --- |
+| Refuse every permutation | It fails at random. And a small map comes back in the same order seven times in eight, so the loss would remain. |
+| Marshal each changed value 200 times, and refuse one that varies | It is sound, but costs every type with a map 200 times the work. Programs with gob would answer with an `Understands` that is always true, and lose the check on added fields, which matters far more. |
+| Parse gob's types, and compare its maps as maps | It is exact for gob, and does nothing for protobuf or for a program's own format. |
+| Refuse only in a version that a later one has followed | A revert is the newest version, and a rollback would be an outage. |
+| **Refuse the deploy that changes such a type's fields, unless the operator says that no order is kept** | Chosen, and the only one built. It costs requests nothing, never fails at random, and holds for a revert. |
+
+A permutation now counts only for a type that can hold a map, or whose zero is written in several ways, and exactly those types are checked by the deploy. Methods that shuffle a list of their own are refused at the write.
+JSON is left out, since its lists are compared in order and its members have none. So is a type with `Understands` or `TrustMethods`, whose program has taken the matter on.
+On real processes, a deploy from a set to a list was refused, went through with the flag, and rolled back with none.
+
+The deploy was first compared with the last build only. A tester removed the field, and revived it with the other type. So each type's last edition now stays in the table's history, which backups hold too.
+
+A build of v0.8.0 gives no edition, and at first the deploy that leaves that library was not checked. That took a missing description for an unchanged one.
+
+| Option | Result |
+| --- | --- |
+| Compare the two binaries' lists of dependencies | It vouches only for a type that lies wholly in an unchanged dependency. The methods are nearly always the program's own, and a restored store has no binary. |
+| Read the old type from the old binary's debugging data | It is a second way to describe a type, for one deploy in a program's life, and fails for a stripped binary. |
+| Refuse every type that marshals itself | It would stop each program that stores a decimal. |
+| **Refuse a type that may write a map, if records hold it and no edition describes it** | Chosen. The operator passes the flag once, and a rollback does not ask again. A new build of v0.8.0 makes the edition unknown again. |
+
+In the other direction, a build of v0.8.0 drops an order as it drops any hidden bytes. [A wider check](bugs/previous-release-erases-field-in-marshalled-type.md) keeps it from those.
+
+The rule takes it that a build with the very same fields has no room for a new order. One that hides ranks in the unstored values of the same map would defeat it, and we know of no reason to write that.
+
 ## What cannot be ended
 
-**An order that only a later build keeps.** gob and protobuf write a map in any order, so the bytes that they write again are a permutation of the stored ones. I first refused those too. An `Update` of
-such a value then fails at random, with no deploy at all, and such failures were once a known bug. So a permutation counts, but only if this build is seen to write that very value in several ways.
-If a later build stores a list in the same bytes, as protobuf allows, the earlier build gets the same input and gives the same output as for a map. That also holds for two names that are anagrams, outside JSON's and CBOR's text.
-One of the two programs must lose. To refuse both every time, each write of any marshalled value would need up to 200 more marshallings to see that it varies, and every such type would need `Understands`.
-This is not one of the contracts, so it stays a known issue, with `TestAnOrderThatOnlyALaterBuildKeeps`.
-
 **A copy under another key.** `Put(b, Get(a))` and a `Put` of an equal value that the program has built give the runtime the same Go value, since the type's methods have left no trace of the rest in it.
-To refuse the first, it would have to refuse every write of an equal value after such a read. No stored byte is dropped, since `a` keeps them until the program deletes it.
+To refuse the first, it would have to refuse every write of an equal value after such a read. The copy drops no stored byte, since `a` keeps them until the program deletes it.
+A tester pointed out that a move in one transaction does drop them, and that the rule for one record could be applied to the whole transaction. That would also refuse a right program, which deletes one record and creates another, so it was not built.
 This is the contract that a write stores the value that it is given. `TestACopyUnderAnotherKeyHasWhatItsVersionRead` shows it.
 
 ## Which holder is which?
@@ -54,7 +84,7 @@ The catalog tells each version which undeclared fields are plain, so that a zero
 
 ## The warning
 
-`deploy` warns if a struct with a `Rest` gains or lacks a field, and if a marshalled type's Go fields or the length of its zero have changed. The zero's bytes were hashed at first, and a type with a time in it warned at every deploy.
+`deploy` also warns if a struct with a `Rest` gains or lacks a field, and if a marshalled type's Go fields or the length of its zero have changed. The zero's bytes were hashed at first, and a type with a time in it warned at every deploy.
 To warn whenever the binary differs would be true and useless. Only the process that describes a binary marshals the zero, since the methods may expect a module to be open.
 
 ## Cost and tests

@@ -1,8 +1,5 @@
 # Idle kinds of task
 
-**This design is not in the product.** With it, the simulation of tasks in `internal/store/sim` never ends. It was taken out, and is kept as [a patch](patches/idle-task-kinds.patch).
-Goroutines wait on the mutex of a `sync.OnceValue` in `Watch.stamp`, and `synctest` does not advance its clock while one waits on a mutex. A channel in its place is the likely fix, and has not been tried. The tests and figures below are of that patch.
-
 With 93 kinds of task and none stored, a shard's leader used a quarter of a core, and over one core after a burst. Each kind was polled twelve times a second, and counted by the leading
 manager with six reads every 3 s. After a burst each of those reads also passed the deleted rows.
 
@@ -18,6 +15,10 @@ are exact, so there is no slow poll behind them. They include the shard's slots 
 | 128 stamps that are read by key | 2.3% | 2.8% |
 
 Each figure is one run on a busy host. With one kind the finder measured 2.1 and 3.1%, which is an idle shard's own cost, so the goal of 1% cannot be seen in this measure.
+The final code ran both side by side, once: 2.3 and 2.5% with 93 kinds, and 2.2 and 2.5% with one. So 92 more kinds cost about a thousandth of a core.
 
 The first stamps had a row for each kind, and were scanned. A scan sorts every recent version of a row that is still in the engine's memory, which took over a millisecond after a burst.
 Kinds now share 128 stamps, so a busy kind makes about one in 128 of the others poll as before. A busy kind pays one small row for each batch. Its throughput was not measured again.
+
+The design was taken out once, because the simulation of tasks never ended with it. Runners shared a read through `sync.OnceValue`, and `synctest` does not advance its clock
+while a goroutine waits on a mutex. They now wait on a channel.

@@ -1,12 +1,14 @@
 # Promises
 
-This lists the promises of the brief and of Placewell's manual for v0.7.0, at commit 3ec4e7fd. The list is model-labelled: a model
+This lists the promises of the brief and of Placewell's manual for v0.9.0, at commit 54b05322. The list is model-labelled: a model
 extracted and worded each line. Where a line and its source differ, the source counts. [check-promises](check-promises.md) says which were checked on a running system.
-Each line has a stable id, the promise, and its source. Benchmark figures are left out. Read each promise with the exceptions in section (1).
+Each line has a stable id, the promise, and its source. Benchmark figures are left out. Read each promise with the exceptions in section (1), and with the [known issues](../docs/known-issues.md).
 
-A line that cites only a file was written for v0.7.0. One that also cites a heading is from v0.5.0, and its heading may have moved to another page.
-Those were compared with today's manual, **except** the sections on observability, the test library and installing, HTTP-31 to HTTP-49, MGR-22 to MGR-25, and lines that cite only
-code, help texts, deploy/, docs/operations.md or an older changelog. These ids are retired, since they no longer apply: HTTP-47, ASM-45, GAP-13, GAP-15, GAP-16, GAP-17, GAP-21, GAP-22, GAP-24, GAP-25, GAP-30, GAP-31, GAP-32, GAP-33, GAP-19.
+A line that says v0.9.0 was written from today's manual. The others are from v0.7.0, or from v0.5.0 if they cite a heading, which may have moved to another page.
+Those on versions, keys, HTTP, tables, transactions, tasks, zones, backups, deploys and recovery were read beside today's manual, and rewritten where it says something else.
+**These were not:** the sections on values, indexes, PostgreSQL, placement, the faults of modules, credentials, limits, observability, the test library and installing, and most of sections (1) and (2).
+
+These ids are retired, since they no longer apply: HTTP-47, ASM-45, GAP-13, GAP-15, GAP-16, GAP-17, GAP-21, GAP-22, GAP-24, GAP-25, GAP-30, GAP-31, GAP-32, GAP-33, GAP-19, HTTP-21, HTTP-25, HTTP-27, DEP-19, DEP-21, ASM-65.
 
 ## The brief
 
@@ -37,7 +39,7 @@ code, help texts, deploy/, docs/operations.md or an older changelog. These ids a
 - **VER-1** Every call in a request runs on one version, or is refused. (docs/guarantees.md, The promises)
 - **VER-2** Once any client has a response from a version, no later request (other than a replay) is served by an older one. (docs/guarantees.md, The promises)
 - **VER-3** A fault may delay or refuse work, but never changes an answer. (docs/guarantees.md, The promises)
-- **VER-4** Without a fault, overload, breaking schema change or conflict between transactions, no request fails, even during rollouts, moves and upgrades of Placewell. (docs/guarantees.md)
+- **VER-4** Without a fault, overload, breaking schema change, write that would drop another version's data or conflict between transactions, no request fails, even during rollouts, moves and upgrades of Placewell. (docs/guarantees.md, v0.9.0)
 - **VER-5** A faulty machine fails only the requests that touch it, if other machines have replicas and room. (docs/guarantees.md, The promises)
 - **VER-6** Service returns by itself when a fault heals. (docs/guarantees.md, The promises)
 - **VER-7** A version's number only rises, and names one binary and its settings; a rollback is a new, higher number. (docs/rollouts.md, Deploying)
@@ -45,7 +47,7 @@ code, help texts, deploy/, docs/operations.md or an older changelog. These ids a
 - **VER-9** A starting version cannot write shared data. (docs/rollouts.md, The steps of a rollout)
 - **VER-10** The cut is set for under a second ahead once the version is ready. (docs/rollouts.md, The steps of a rollout)
 - **VER-11** After the cut, the old version finishes its requests. (docs/rollouts.md, The steps of a rollout)
-- **VER-12** The cut does not wait for machines whose leases have ended, and waits only 10 s for the slowest tenth (2 minutes if they give way to requests), whose gateways then forward or hold requests. (docs/rollouts.md)
+- **VER-12** The cut does not wait for machines whose leases have ended, and waits only a few seconds for the slowest tenth, unless the others lack the CPU. Their gateways then forward requests. (docs/rollouts.md, v0.9.0)
 - **VER-13** Gateways hold requests for only a few milliseconds at the cut. (docs/rollouts.md, Leases)
 - **VER-14** With a gateway unreachable or just restarted, the cut and the drain each wait at most 12 s. (docs/rollouts.md, Leases)
 - **VER-15** A connection to a process proves its version and incarnation, so a call cannot reach another version. (docs/architecture.md, A request)
@@ -79,7 +81,7 @@ code, help texts, deploy/, docs/operations.md or an older changelog. These ids a
 - **CALL-19** A local copy and a remote encoding give the same value, with no tags or generated code. (docs/values.md, Supported types)
 - **CALL-20** Floats keep their bits; nil and empty slices, maps and pointers stay distinct; spare capacity is dropped. (docs/values.md, Supported types)
 - **CALL-21** Unexported fields, generic and recursive types are copied, so `big.Int` and `sql.NullString` work. (docs/values.md, Supported types)
-- **CALL-22** A time loses its monotonic reading, `Local` means the receiver's zone, and a named zone keeps its rules if the receiver has the zone database, else its offset. (docs/values.md, Supported types)
+- **CALL-22** A time loses its monotonic reading, `Local` is UTC on every machine unless the program sets it, and a named zone keeps its rules or fails the call. (docs/values.md, v0.9.0)
 - **CALL-23** Protobuf messages keep oneofs and unknown fields, and a set extension fails the call. (docs/values.md, Supported types)
 - **CALL-24** Types with `MarshalBinary` or `MarshalText` and the inverse travel. (docs/values.md, Supported types)
 - **CALL-25** Interfaces other than `error`, functions, channels, `uintptr` and types of `sync`, `unique` and `weak` stop the program at start-up, with the path to the field. (docs/values.md, Supported types)
@@ -110,7 +112,7 @@ code, help texts, deploy/, docs/operations.md or an older changelog. These ids a
 - **KEY-14** It returns a response only for `done`, `failed`, `aborted` with 500, or a rejection when no attempt ran, and `ErrAborted` for an `aborted` 409. (docs/idempotency.md)
 - **KEY-15** `client.ErrRefused` means that no attempt ran anything. (docs/idempotency.md, The Go client)
 - **KEY-16** `client.ErrUnknown` means that an attempt may have run, and `*client.Error` has the key and request ID. (docs/idempotency.md, The Go client)
-- **KEY-17** Any error but `ErrRefused` and `ErrAborted` is to be taken as unknown. (docs/idempotency.md)
+- **KEY-17** `client.MayHaveRun` is false only for `ErrRefused` and `ErrAborted`. (docs/idempotency.md, v0.9.0)
 - **KEY-18** A key used with other credentials, and any failure to follow a keyed redirect, gives `ErrUnknown`. (client/transport.go, package, errors and Transport)
 - **KEY-19** The zero `Transport` works, is safe for concurrent use, and uses a key that the caller set. (client/transport.go, package, errors and Transport)
 - **KEY-20** No attempt begins after an explicit `Patience` has passed or the context has ended. (client/transport.go, package, errors and Transport)
@@ -131,7 +133,7 @@ code, help texts, deploy/, docs/operations.md or an older changelog. These ids a
 - **KEY-35** A key is kept 6 hours (`--keep-keys`) from the end of the first attempt; a later retry runs as new. (docs/idempotency.md, Retention)
 - **KEY-36** A retry of an answer over 512 KiB, or of an upgraded connection, is told `unknown`. (docs/idempotency.md, Retention)
 - **KEY-37** A key takes 32 bytes in each copy of the store, plus the engine's overhead. (docs/idempotency.md)
-- **KEY-38** One key covers a chain of redirects: each hop runs at most once, and a retry of the first replays them all. (docs/idempotency.md, Redirects)
+- **KEY-38** One key covers a chain of redirects, and each method and URL in it runs at most once. A redirect that changes only the scheme, host or port gets `mismatch`. (docs/idempotency.md, v0.9.0)
 - **KEY-39** After 307 or 308 the next hop may be the same method and body at the `Location`; after 301, 302 or 303 a GET or the same method there; after any redirect of a non-GET, any GET. A failure after a redirect is `unknown`. (docs/idempotency.md)
 - **KEY-40** A hop may have new headers, and a request equal to an earlier hop is that hop's retry. (docs/idempotency.md, Redirects)
 - **KEY-41** The gateway adds its headers to `Access-Control-Expose-Headers`, and its own answers repeat what the program allowed that origin. (docs/idempotency.md, Browsers)
@@ -153,7 +155,7 @@ code, help texts, deploy/, docs/operations.md or an older changelog. These ids a
 - **HTTP-10** A path without a route gets `http.ServeMux`'s 404, 405 or redirect, as `done`. (docs/http.md, Outcomes)
 - **HTTP-11** gRPC clients get `UNAVAILABLE` for a retryable refusal, `INTERNAL` for failed, `UNKNOWN` for unknown, `ABORTED` for running, and `INVALID_ARGUMENT` otherwise. (docs/http.md, Outcomes)
 - **HTTP-12** A route's `Timeout`, 30 s by default, bounds a request, streams included. (docs/programming.md, Routes)
-- **HTTP-13** A 200 with a body after an `ErrUnknown` is `unknown`, unless the request is an unkeyed GET, HEAD or OPTIONS or the handler called `Succeed`. Any other status below 400 is `done`. (docs/programming.md)
+- **HTTP-13** If a call or write of the request was unknown or still runs, even a success is `unknown`. The exceptions are an unkeyed GET, HEAD or OPTIONS, a handler that called `Succeed`, and a goroutine that is meant to outlast the request. (docs/programming.md, v0.9.0)
 - **HTTP-14** Any other HTTP or gRPC error is `unknown` if a call or write of the request was unknown or still runs, even if the program dropped the error, and otherwise `done`. (docs/programming.md, Routes)
 - **HTTP-15** `Fail` or a panic is `failed`, or `unknown` if a call or write was unknown or still runs. (docs/programming.md, Routes)
 - **HTTP-16** A failure's cause is not sent to the client unless a module has `TellCauses()`, when errors also name the machines that they crossed. (docs/programming.md, Routes)
@@ -161,16 +163,13 @@ code, help texts, deploy/, docs/operations.md or an older changelog. These ids a
 - **HTTP-18** Large bodies, `Flush`, server-sent events, trailers, WebSockets and gRPC work within the route's `Timeout`. (docs/http.md, Streams)
 - **HTTP-19** A response is held until its handler returns, flushes or has written 256 KiB (8 KiB on a route with over 64 open requests and many slow clients); a later failure breaks it off. (docs/http.md, Streams)
 - **HTTP-20** A response that was cut short never looks whole, and is never replayed as `done`. (CHANGELOG.md, v0.5.0 Fixed)
-- **HTTP-21** When a route queues about 100 ms longer than usual, the gateway limits it; waiting for the store counts, a handler's own work or sleep does not. (docs/http.md, Overload)
 - **HTTP-22** A request waiting at the gateway has run nothing, and its `Timeout` has not begun. (docs/http.md, Overload)
 - **HTTP-23** A short burst or stall refuses nothing. (docs/http.md, Overload)
 - **HTTP-24** A request is `refused` after waiting about 3 s, or its `Timeout` if shorter, and then the newest go first. (docs/http.md, Overload)
-- **HTTP-25** Routes and gateways that meet one queue serve about the same share of their requests. (docs/http.md, Overload)
 - **HTTP-26** A hot key in the path, the first seven query parameters, a header or the first KiB of a body is limited separately. (docs/http.md)
-- **HTTP-27** One route cannot have the others refused. (docs/http.md, Overload)
-- **HTTP-28** A route's usual rate is admitted through a delay of under about 700 ms, and refusals usually stop within 10 s of an overload's end. (docs/http.md)
-- **HTTP-29** Retries counted by `Retry-Attempt`, gRPC, Envoy or Stainless get a fifth of the turns and any spare ones. (docs/http.md, Overload)
-- **HTTP-30** `/.placewell/health` is 200 with a lease and a version. It fails once the node is told to stop, while its zone is cut off, drained or lossy, and for up to 20 s after the zone's return. (CHANGELOG.md)
+- **HTTP-28** A route keeps its usual rate through a delay of about 850 ms, or 640 ms if it is sheddable and 1,270 ms if it is critical. It stops refusing within about 11 s of an overload's end. (docs/overload.md, v0.9.0)
+- **HTTP-29** Retries counted by `Retry-Attempt`, gRPC, Envoy or Stainless get a quarter of the turns. (docs/overload.md, v0.9.0)
+- **HTTP-30** `/.placewell/health` is 200 with a lease and a version, even in an overload. It is 503 while a new node opens its modules, while the node is cut off or its zone takes no work, and once it is told to stop. (docs/http.md, v0.9.0)
 - **HTTP-31** With `method` (default GET) and `path`, it is 421 if most such requests would go to another machine, and 404 if no route matches. (docs/http.md, Health)
 - **HTTP-32** Outside the listed cases, a handler and its client see what they would under `net/http`. (docs/http.md, Differences from net/http)
 - **HTTP-33** A handler that panics, aborts, misses a write deadline or falls short of its `Content-Length` gives `failed`, or a break; its keyed retry gets `failed`, or `unknown` if the break interrupted a write. (docs/http.md, Differences from net/http)
@@ -183,7 +182,7 @@ code, help texts, deploy/, docs/operations.md or an older changelog. These ids a
 - **HTTP-40** A keyed stream that a stopping replica cancels is `unknown`. (docs/http.md, Differences from net/http)
 - **HTTP-41** An HTTP/1 body stays readable after the handler writes. (docs/http.md, Differences from net/http)
 - **HTTP-42** At `MaxBytesReader`'s limit, the connection closes only if more body is to come. (docs/http.md, Differences from net/http)
-- **HTTP-43** 1xx responses reach clients, but not HTTP/1.0 clients or replays. (docs/http.md, Differences from net/http)
+- **HTTP-43** 1xx responses reach only HTTP/2 clients. (docs/http.md, v0.9.0)
 - **HTTP-44** `Hijack` gives a `net.Conn`, and returns `http.ErrNotSupported` over HTTP/2 or once a body is streamed. (docs/http.md, Differences from net/http)
 - **HTTP-45** A form's temporary files are removed, even after a panic. (docs/http.md, Differences from net/http)
 - **HTTP-46** The supplied HAProxy settings resend only what provably ran nothing, notice a stopping node within `--stop-notice`, and outlast any route's `Timeout`, also through a reload. (deploy/haproxy.cfg, comments)
@@ -243,7 +242,7 @@ code, help texts, deploy/, docs/operations.md or an older changelog. These ids a
 - **TXN-12** A function that returns while one of its calls or operations runs fails the transaction. (docs/transactions.md)
 - **TXN-13** The outer context gets an error in the body and in every goroutine that descends from it. (docs/transactions.md)
 - **TXN-14** An answer that is not clearly a success or an error is `aborted`, and a response is sent only once its transaction is decided. (docs/transactions.md)
-- **TXN-15** If two transactions wait for each other, the younger aborts. (docs/transactions.md)
+- **TXN-15** If transactions wait for each other in a cycle, one of them is aborted. (docs/transactions.md, v0.9.0)
 - **TXN-16** Beyond 100 keys or 4 MiB it gets `ErrTooLarge`, and beyond 5 s, or 3 s for one lock, `ErrAborted`. (docs/transactions.md)
 
 ## Counters
@@ -289,7 +288,7 @@ code, help texts, deploy/, docs/operations.md or an older changelog. These ids a
 - **ZON-6** `drain --zone` returns once the zone runs no module and leads no group, and refuses the last zone. (docs/zones.md)
 - **ZON-7** A spare takes the seat of a member that is silent, or whose disk fails, for `--heal-after`, or three times that if its whole zone is silent. The group serves throughout. (docs/zones.md)
 - **ZON-8** Where three zones are up, a group that one zone's loss would stop is refused, or mended from spares. (docs/zones.md)
-- **ZON-9** A replaced server that returns sets its state aside for 7 days, once its group is whole, and becomes a spare. (docs/zones.md)
+- **ZON-9** A replaced server that returns sets its state aside, never deletes that, and becomes a spare. (docs/zones.md, v0.9.0)
 - **ZON-10** Healing never founds a group, and `shard form` is safe to repeat. (docs/zones.md)
 
 ## Continuous backup
@@ -299,10 +298,101 @@ code, help texts, deploy/, docs/operations.md or an older changelog. These ids a
 - **BAK-3** If the target is slow, full or down, requests go on, and the backup catches up with no gap while the log is kept. (docs/continuous-backup.md)
 - **BAK-4** `restore store --at` takes every shard to one instant. No transaction is half there, and no write is there without those that it read. (docs/continuous-backup.md)
 - **BAK-5** A damaged or incomplete backup is refused before anything changes, and `backup verify` finds it with no cluster. (docs/continuous-backup.md)
-- **BAK-6** After a restore, no key that was backed up runs again, even one from after the instant. Its retry is told `unknown`. (docs/continuous-backup.md)
+- **BAK-6** After a restore, no key that was backed up runs again, even one from after the instant. Its retry is told `unknown`. (docs/continuous-backup.md, v0.9.0)
 - **BAK-7** The floor of versions does not fall, the shards may differ from the backup's, and a later instant can still be restored. (docs/continuous-backup.md)
 - **BAK-8** A restore that would lose writes which were never backed up needs `--accept-data-loss`. (docs/continuous-backup.md)
 - **BAK-9** `restore table --as` writes a table's records of one instant into a new table while the program runs, and is safe to repeat. (docs/continuous-backup.md)
+
+## Deferred writes
+
+- **DEF-1** `Put`, `Delete`, `TakeOrAbort`, `Give`, `Send` and `Cancel` return at once, and usually go to the store with the commit. TXN-1 to TXN-11 hold for them unchanged. (docs/transactions.md, v0.9.0)
+- **DEF-2** An Atomic request with only such writes waits for the store twice: for its claim, and for its commit. (docs/transactions.md, v0.9.0)
+- **DEF-3** Such a write holds nothing until the commit or a `Flush`, and reports its error then. (docs/transactions.md, v0.9.0)
+- **DEF-4** It is sent earlier if its key is used again, after 16 keys or 8 KiB, in a table with an index, or beside other work of the transaction. (docs/transactions.md, v0.9.0)
+- **DEF-5** The first time that a method runs beside other work on the same key, that one transaction may abort. (docs/transactions.md, v0.9.0)
+
+## Keyed tasks
+
+- **LIN-1** The tasks of one kind and key run one at a time. Only a lost attempt that was paused, and is not `Atomic`, can overlap another. (docs/tasks.md, v0.9.0)
+- **LIN-2** They run in the order of their commits. Each waits for the one before, even while that is not due, pauses before a retry, is held or has given up. (docs/tasks.md, v0.9.0)
+- **LIN-3** A task that is sent after a `Cancel`, even in the same transaction, runs as usual. (docs/tasks.md, v0.9.0)
+- **LIN-4** `Cancel` ends all the key's unfinished tasks with its commit. An attempt that has begun is not retried and leads to no `OnGiveUp`, and an `Atomic` one commits before the cancellation or never. (docs/tasks.md, v0.9.0)
+- **LIN-5** With `OnGiveUp`, one transaction replaces a task that gives up by one of another kind, with the same argument and no key. (docs/tasks.md, v0.9.0)
+- **LIN-6** A task's ID follows from its sender's ID, its kind, argument, key and name, so a repeated sender repeats the IDs. A second `Send` with the same ones in one attempt fails. (docs/tasks.md, v0.9.0)
+- **LIN-7** After a rollback, a build of v0.8.0 runs the stored tasks in their order. (docs/tasks.md, v0.9.0)
+
+## Copied tables
+
+- **COP-1** `Recent` returns a value that the record had, or its absence, at some instant within the declared age. That holds through pauses, partitions, elections, moves of slots and restores. (docs/copied-tables.md, v0.9.0)
+- **COP-2** Without a fault, a change reaches every machine in about a quarter of a second. (docs/copied-tables.md, v0.9.0)
+- **COP-3** In a transaction, `Recent` causes no conflict and does not see that transaction's writes. (docs/copied-tables.md, v0.9.0)
+- **COP-4** A machine that cannot prove a record to be recent enough reads it from the store, or fails with `ErrRefused`. If one shard is down, only its keys grow old. (docs/copied-tables.md, v0.9.0)
+- **COP-5** A deploy that adds a copied table is not cut until the machines have loaded it, and a later deploy or rollback loads nothing. (docs/copied-tables.md, v0.9.0)
+- **COP-6** `import` checks every line first, and writes nothing if one is bad. It keeps indexes right, deletes nothing, and is safe to repeat. (docs/copied-tables.md, v0.9.0)
+
+## Copies of requests
+
+- **TRY-1** A copy's writes, takes, gives, tasks and cancellations are thrown away, and no client gets its answer. (docs/trying-releases.md, v0.9.0)
+- **TRY-2** Copies run only in modules that are `Contained` in both versions, and never run a task or a job. A copy cannot write with a context that its module has kept. (docs/trying-releases.md, v0.9.0)
+- **TRY-3** A version whose copies answer, write or send something else, crash, hang or are slow is dropped before any client has met it. (docs/trying-releases.md, v0.9.0)
+- **TRY-4** All three copies of a sample start from the same data, which has the real request's own writes undone. (docs/trying-releases.md, v0.9.0)
+- **TRY-5** A version is not dropped for a field in which the old copies disagree, that only it has, or that `--expect-change` names. (docs/trying-releases.md, v0.9.0)
+- **TRY-6** No request waits for a copy, and the cut waits for copies for at most 29 s. (docs/trying-releases.md, v0.9.0)
+- **TRY-7** A rollback, an urgent deploy, a first deploy and the first after a restore are not tried, and `deploy` lists each route that was not. (docs/trying-releases.md, v0.9.0)
+- **TRY-8** Samples stay in their node's memory. The managers get only counts, request IDs and sealed names of fields. (docs/trying-releases.md, v0.9.0)
+
+## The judge's margins
+
+- **JDG-1** A version is rolled back if a route's share of lost requests exceeds one and a half times the old share by over 0.05%. (docs/judging.md, v0.9.0)
+- **JDG-2** A slower or busy host, a cold cache, a dependency, a lost machine or the store does not get a good build rolled back, unless it changes at the very cut. (docs/judging.md, v0.9.0)
+- **JDG-3** It is rolled back if its time in modules rises by 50% and 0.5 ms, its latency by 50% and 100 ms, or its modules' CPU by 20%. (docs/judging.md, v0.9.0)
+- **JDG-4** It is rolled back if its memory grows for 40 s without slowing, to twice that of the old version. (docs/judging.md, v0.9.0)
+- **JDG-5** A good verdict gives both versions' figures. A later regression raises `release_regressed`, and rolls nothing back. (docs/judging.md, v0.9.0)
+
+## Priorities and shedding
+
+- **OVL-1** A request that is refused for overload has run nothing. (docs/overload.md, v0.9.0)
+- **OVL-2** A lower priority has given way before a higher one is limited at all, wherever the bottleneck is. (docs/overload.md, v0.9.0)
+- **OVL-3** Every refusal for overload is a 503 with `Placewell-Saturated`, except where a slow shard is paced. (docs/overload.md, v0.9.0)
+- **OVL-4** A sheddable route accepts a queue of 5 ms, an ordinary one 100 ms and a critical one 200 ms. Waits for the store and for locks count, and a handler's own work does not. (docs/overload.md, v0.9.0)
+- **OVL-5** A route that meets no queue is not limited, unless the machine's cores are saturated or its requests take over a second. (docs/overload.md, v0.9.0)
+- **OVL-6** Within a route, the callers who have had the least go first, and a greedy one is treated as sheddable. (docs/overload.md, v0.9.0)
+- **OVL-7** A slow shard paces only the requests whose keys lie on it, and none that has begun. Jobs, tasks and copies of requests yield first. (docs/overload.md, v0.9.0)
+
+## The shipped proxy
+
+- **HAP-1** HAProxy sends a request again only after a failed connect or a 503, so nothing runs twice. Its own 503 says `refused`. (docs/proxy.md, v0.9.0)
+- **HAP-2** It sends a request with `KeyParam` to its key's owner, unless the key is hot or the gateway is slow, new or short of CPU. (docs/proxy.md, v0.9.0)
+- **HAP-3** A plan that is stale or wrong costs a hop and nothing else. (docs/proxy.md, v0.9.0)
+- **HAP-4** It follows machines, modules and keys within about a second with no reload. The reload after a change of routes fails no request. (docs/proxy.md, v0.9.0)
+- **HAP-5** It throttles a crowd on a sheddable route, or a greedy caller, and stops 2 s after its last refusal. (docs/proxy.md, v0.9.0)
+- **HAP-6** It can restart while `placewell haproxy` or the managers are down. (docs/proxy.md, v0.9.0)
+
+## Crash marks
+
+- **MRK-1** A manager or store server whose process crashes counts again at once, even while another member of its group is down. (docs/recovery.md, v0.9.0)
+- **MRK-2** If a minority dies before such a member is back, the group serves 10 s after its return, if that is within 8 s. (docs/recovery.md, v0.9.0)
+- **MRK-3** A replica that returns with an old disk does not count by its mark, nor does one whose host has lost power. (docs/recovery.md, v0.9.0)
+
+## Hidden bytes
+
+- **HID-1** A struct in a list, map or pointer keeps the fields that its version does not declare in its `state.Rest`. A write that may have built such a struct anew fails. (docs/schemas.md, v0.9.0)
+- **HID-2** A write never drops stored bytes that its version does not understand. It keeps them, or fails and changes nothing, unless the type has `Understands` or its table `TrustMethods`. (docs/schemas.md, v0.9.0)
+- **HID-3** A deploy that changes the fields of a type which may write a map in any order needs `--allow-breaking`. (docs/schemas.md, v0.9.0)
+- **HID-4** A deploy that would leave a serving index unreadable needs `--allow-breaking`. (docs/schemas.md, v0.9.0)
+
+## Other promises of v0.9.0
+
+- **NEW-1** A route with `RequireKey()` refuses a request that has no key and is not safe, with status 400. (docs/http.md, v0.9.0)
+- **NEW-2** A `POST` or `PATCH` over HTTP/1 starts only once its body is whole, so a broken upload runs nothing. (docs/http.md, v0.9.0)
+- **NEW-3** A key that was told `aborted` is never told `running` afterwards, whatever the clocks say. (docs/idempotency.md, v0.9.0)
+- **NEW-4** No rollback changes a secret. Setting one that the program uses starts the serving build again as a new version. (docs/settings.md, v0.9.0)
+- **NEW-5** Commands, logs and traces show neither settings nor secrets, even where an error quotes one. (docs/settings.md, v0.9.0)
+- **NEW-6** A restore from a continuous backup never keeps a later request and loses an earlier one, and never mixes two clusters' histories. (docs/continuous-backup.md, v0.9.0)
+- **NEW-7** A scan's cursor is encrypted, and opens only for the table or group that gave it. (docs/data.md, v0.9.0)
+- **NEW-8** A scan waits at most 0.1 s for a locked record, and then gives it as it was before. (docs/data.md, v0.9.0)
+- **NEW-9** `placewell_machines_needed` is a fleet on which the modules fit, at 80% of its CPU, once any one zone is lost. (docs/scaling.md, v0.9.0)
+- **NEW-10** A restarted shard waits for a silent machine no longer than its lease. (docs/recovery.md, v0.9.0)
 
 ## The store and PostgreSQL
 
@@ -437,15 +527,13 @@ code, help texts, deploy/, docs/operations.md or an older changelog. These ids a
 - **DEP-16** It is dropped at once if it cannot read the store, or a rollback overtakes it. (docs/rollouts.md, The steps of a rollout)
 - **DEP-17** A version is watched for 10 s, or 3 s on an idle cluster, and up to 50 s more in doubt. (docs/rollouts.md)
 - **DEP-18** A `bad` version is rolled back and deploys behind it are dropped; a `doubtful` one stays with a warning. (docs/rollouts.md, Bad releases)
-- **DEP-19** It is bad if a route's lost requests stay above twice the old share plus 1% for 4 s, or its 4xx or 3xx answers rise by 25 points. (docs/rollouts.md)
 - **DEP-20** It is bad if its processes exit with an error 3 times on 2 machines, plus twice for each old crash. (docs/rollouts.md, Bad releases)
-- **DEP-21** It is bad if the mean latency stays above 3 times the old plus 100 ms for 6.5 s and 50 requests. (docs/rollouts.md)
 - **DEP-22** It is bad if background work newly fails 3 times, the tasks of one kind all fail, or one of the program's signals halves. (docs/rollouts.md)
 - **DEP-23** Lost machines, store trouble, overload, failing dependencies or a slower tail alone never roll back a good build. (docs/rollouts.md, Bad releases)
 - **DEP-24** First deploys, rollbacks and repeats are not judged, and nothing is rolled back after the verdict. (docs/rollouts.md, Bad releases)
 - **DEP-25** A bad version with a breaking schema change fails `deploy`, but goes on serving. (docs/rollouts.md, Bad releases)
 - **DEP-26** `rollback` restores the latest earlier build that differs from the serving one and was not judged bad. (docs/rollouts.md, Rolling back by hand)
-- **DEP-27** `rollback N` restores version N's binary, and takes its settings from one file, by the manual's table. (docs/rollouts.md)
+- **DEP-27** `rollback N` restores version N's binary with that version's settings, and with the secrets as they are now. (docs/settings.md, v0.9.0)
 - **DEP-28** A rollback drops every queued or starting deploy. (docs/rollouts.md, Rolling back by hand)
 - **DEP-29** A plain `rollback` never goes back twice: for a minute a second one reports the first, and later it fails, naming the version further back. (docs/rollouts.md, Rolling back by hand)
 - **DEP-30** `history` shows each version's commit, author, message, verdict and the names of changed settings. (docs/rollouts.md, Rolling back by hand)
@@ -469,7 +557,7 @@ code, help texts, deploy/, docs/operations.md or an older changelog. These ids a
 - **REC-12** `backup managers --from SURVIVOR` needs no leader. (docs/recovery.md, Recover a lost majority)
 - **REC-13** After `recover` or a restore, the managers deploy their last known build under a number above any before, and service returns with that cut. (docs/recovery.md, Recover a lost majority)
 - **REC-14** `recover` also brings back a shard, in a new generation. One shard cannot go back to before the last `shard add`, `remove` or `move`. (docs/recovery.md)
-- **REC-15** With a minority down, a member that is stopped with SIGTERM and restarted lets the group serve as soon as it is back. (docs/recovery.md)
+- **REC-15** With a minority down, a member that crashes or gets SIGTERM lets the group serve once it is back, if that is within 10 minutes. (docs/recovery.md, v0.9.0)
 - **REC-16** `recover`, `shard reset` and `shard forget` need `--accept-data-loss`. (cmd/placewell, recover, shard and restore --help)
 - **REC-17** `recover` allows only a minority to be absent, and goes on from the best disk left. (cmd/placewell, recover, shard and restore --help)
 - **REC-18** `restore managers` loads only into empty managers, and `restore store` only into shards that are empty or unwritten. (cmd/placewell, recover, shard and restore --help)
@@ -496,16 +584,16 @@ code, help texts, deploy/, docs/operations.md or an older changelog. These ids a
 
 - **UPG-1** Restarting or upgrading one server at a time (managers, stores, nodes), with `await` between, fails no request. (docs/operations.md, Restart or upgrade Placewell)
 - **UPG-2** `await` returns when the member is back at work, and exits with status 1 after `--timeout` (10 minutes). (cmd/placewell, await --help)
-- **UPG-3** The disks and backups of v0.4.0, v0.5.0 and v0.6.0 open as they are. (docs/upgrading.md)
-- **UPG-4** A running cluster upgrades only from v0.6.0. Members and libraries of earlier releases are refused by name. (docs/upgrading.md)
+- **UPG-3** The disks and backups of v0.4.0 to v0.8.0 open as they are. (docs/upgrading.md, v0.9.0)
+- **UPG-4** A running cluster upgrades only from v0.8.0, whose builds go on running. Members, commands and builds of earlier releases are refused by name. (docs/upgrading.md, v0.9.0)
 - **UPG-5** A member can go back until its whole group is upgraded; after that an older one stops, and names the format. (docs/upgrading.md)
 - **UPG-6** The last release upgrades under load and its backups restore (`scripts/check-upgrade`). (docs/guarantees.md, How they are checked)
 - **UPG-7** A key that an earlier release stored never runs again. (docs/upgrading.md)
-- **UPG-8** A program with the new library is refused until every manager and running node is upgraded, and until each `From` of v0.6.0 is swept. (docs/upgrading.md)
+- **UPG-8** A program with the new library is refused until every manager and running node is upgraded. (docs/upgrading.md, v0.9.0)
 
 ## Credentials and secrets
 
-- **SEC-1** Ports 7400, 7410 and 7420 to 7452 use mutual TLS. (docs/operations.md, Ports)
+- **SEC-1** Ports 7400, 7410 and 7420 to 7548 use mutual TLS. (docs/operations.md, v0.9.0)
 - **SEC-2** A node reloads `--tls-cert` within 10 s of a change. (docs/operations.md, Ports)
 - **SEC-3** Every connection proves its cluster and role by certificate, and strangers are refused. (docs/architecture.md, A request and Trust)
 - **SEC-4** Only managers give orders and sign certificates, admins deploy and read logs, profiles and data, nodes hold leases and fetch binaries, and processes call processes and use the store. (docs/architecture.md, A request and Trust)
@@ -627,7 +715,7 @@ code, help texts, deploy/, docs/operations.md or an older changelog. These ids a
 - **TEST-16** `--report` and `--history` write the listed fields, with latencies within 0.25% and `null` for the infinite or unknown. (docs/trial.md, The report)
 - **TEST-17** `trial fleet` gives no verdict if any host's evidence is missing. (docs/trial.md, On real machines)
 - **TEST-18** An unknown field in a workload gets a warning and is ignored, and `describe` checks a file and gives a request's digest by the stated formula. (docs/workloads.md, Workload files)
-- **TEST-19** `.ci/sabotage` breaks each promise and the trial notices, and each simulation takes `-seeds N` and `-seed N`. (docs/guarantees.md, How they are checked)
+- **TEST-19** `.ci/sabotage` breaks each promise, and a trial, the audit, a simulation or a test notices. Each simulation takes `-seeds N` and `-seed N`. (docs/guarantees.md, v0.9.0)
 
 ## Install
 
@@ -665,7 +753,7 @@ code, help texts, deploy/, docs/operations.md or an older changelog. These ids a
 - **ASM-11** A fleet overloaded until its clients time out may not recover before the load falls. (docs/guarantees.md, What faults still cost)
 - **ASM-12** If the managers lose their majority just before a cut, requests wait until there is a leader. (docs/guarantees.md, What faults still cost)
 - **ASM-13** Power-loss tests leave out PostgreSQL and drives that lie. (docs/guarantees.md, How they are checked)
-- **ASM-14** Servers run only on Linux, the managers' signing key cannot be revoked, and there are no canaries. (README.md)
+- **ASM-14** Servers run only on Linux, the managers' signing key cannot be revoked, and no client's request goes to a canary. (docs/rollouts.md, v0.9.0)
 - **ASM-15** A machine needs memory for two versions, and one that just died delays a cut by up to 12 s. (README.md, Limits)
 - **ASM-16** A new cluster carries a third to two thirds of its capacity for its first 20 s. (README.md, Limits)
 - **ASM-17** Several goals of speed and scale are missed, and machines of one core are nearly full at the brief's peak. (README.md)
@@ -713,9 +801,8 @@ code, help texts, deploy/, docs/operations.md or an older changelog. These ids a
 - **ASM-60** A restore of a file loses all later writes and keys, and nodes must be stopped to restore elsewhere. (docs/recovery.md)
 - **ASM-61** The units are not tested under systemd, all nodes need one architecture, and firewalls must keep idle connections over 3 minutes. (docs/operations.md, Set up a cluster and Ports)
 - **ASM-62** Proxies' usual retry settings run requests twice; the supplied files carry no gRPC; nginx waits 500 ms on a dead machine. (docs/operations.md, Put a proxy in front)
-- **ASM-63** HAProxy can resend only a request that is whole in its 16 KiB buffer. (deploy/haproxy.cfg, comments)
+- **ASM-63** HAProxy can resend only a request that is whole in its 128 KiB buffer. (docs/proxy.md, v0.9.0)
 - **ASM-64** Restarts must be one at a time with a wait, stores must be finished before a shard add, restore or table change, and a module with no room elsewhere is refused until its node is back. (docs/operations.md, Restart or upgrade Placewell)
-- **ASM-65** Until every node is upgraded, a retry with no credential may get `mismatch` from a gateway of v0.6.0. (docs/upgrading.md)
 - **ASM-66** The backup before an upgrade needs the old command, and many fixes need the program rebuilt. (docs/upgrading.md)
 - **ASM-67** A build that crashes some seconds after starting may be cut to. (CHANGELOG.md, v0.5.0 Check before upgrading)
 - **ASM-68** The macOS builds have not been run. (CHANGELOG.md, v0.1.0)
@@ -727,12 +814,17 @@ code, help texts, deploy/, docs/operations.md or an older changelog. These ids a
 - **ASM-74** `go run` turns statuses 2 and 3 into 1, network faults need user namespaces or root, and the trial's hosts talk without encryption or authentication. (docs/trial.md)
 - **ASM-75** A transaction covers neither a module's memory nor an outside system. Calls side by side in one are not isolated from each other, and a body that will abort may see values of different moments. (docs/transactions.md)
 - **ASM-76** After a shard has lost writes, transactions from just before may be half applied. While a deciding shard is down, its transactions' records stay locked on every shard. (docs/transactions.md)
-- **ASM-77** Tasks have no order and cannot be cancelled by the program, and a lost attempt that is not `Atomic` can overlap its retry. (docs/tasks.md)
+- **ASM-77** Tasks have no order unless they share a key, and a lost attempt that is not `Atomic` can overlap its retry or later tasks. (docs/tasks.md, v0.9.0)
 - **ASM-78** A listing is no snapshot: a record whose indexed fields change meanwhile may be missed, or be on two pages. (docs/indexes.md)
 - **ASM-79** Nothing may rely on an expired record being gone. (docs/data.md)
 - **ASM-80** Healing needs a leading manager, a group that serves and a spare, and leaves out PostgreSQL shards, groups of one and clusters in mid-upgrade. (docs/zones.md)
 - **ASM-81** A continuous backup is not encrypted, lacks the managers' state, and refuses PostgreSQL shards. (docs/continuous-backup.md)
 - **ASM-82** The audit log has the command's own words, so it does not bind someone who rewrites the command. (docs/credentials.md)
+- **ASM-201** A module that is declared `Contained` has no outside effects and leaves no work in memory. The runtime cannot enforce that. (docs/guarantees.md, v0.9.0)
+- **ASM-202** Two reads by `Recent` may go back in time, and may show one of a transaction's writes without another. (docs/copied-tables.md, v0.9.0)
+- **ASM-203** No manager or store server is resumed from a snapshot of its machine's memory. (docs/guarantees.md, v0.9.0)
+- **ASM-204** A request without a key that a client sends again is a new request, even if curl or a browser did that by itself. (docs/guarantees.md, v0.9.0)
+- **ASM-205** The judge misses a build that serves well at first and then fails, a route with no requests, and a small slowdown or a leak while requests queue. (docs/judging.md, v0.9.0)
 
 ## (2) Where the documents promise less than the brief, or contradict each other
 
@@ -742,11 +834,11 @@ Less than the brief:
 - **GAP-2** **"Returned or reported as failed"** gains a third outcome, `unknown`, which may never be resolved. A finished request's retry is also told `unknown` if its answer is over 512 KiB or 10 minutes old (docs/http.md, Outcomes; docs/idempotency.md, Retention).
 - **GAP-3** **No going back** exempts replays, so version N's answer can reach a request that starts after N+1 has answered. A rollback also serves N's build, even N's own processes, under a higher number (docs/guarantees.md; docs/rollouts.md, The standby).
 - **GAP-4** **"Refused with a retryable error"** does not cover every call that cannot be served: `ErrRecursion` is not retryable, oversize values just fail, and calls sent to a silent machine end unknown (errors.go; docs/limits.md; docs/faults.md).
-- **GAP-5** **"Any minority of managers"** has an exception: if a majority restarts and just one member never returns, service waits for `recover --accept-data-loss` (docs/recovery.md, Backups and recovery).
+- **GAP-5** **"Any minority of managers"** has an exception: if one member dies while the host of another reboots, or a majority reboots and one never returns, service waits for `recover --accept-data-loss`. (docs/recovery.md, v0.9.0)
 - **GAP-6** **"Never answered wrongly"** has exceptions. A majority with old disks, or a database restored with no witness, goes unnoticed; other shards replay answers until the operator's command; and an accepted loss may halve a transaction. (docs/guarantees.md)
 - **GAP-7** **The lease** promise assumes clocks within 10%, and is checked only as "admits no request after 10.25 s". The documents do not say plainly when calls already running must stop (docs/guarantees.md; docs/trial.md).
 - **GAP-8** **Old requests reading new data** are protected in tables, unless the change is breaking. The program's own database is left to `OlderVersionsGone`. (docs/schemas.md)
-- **GAP-9** **600 machines at 250,000 requests a second** is shown only with two cores each, as nodes that shared virtual hosts. (README.md)
+- **GAP-9** **600 machines at 250,000 requests a second** are not yet served reliably. (docs/known-issues.md, v0.9.0)
 - **GAP-10** **"The runtime alone" places modules**, but the first layout follows the order given to `Main`, the operator is told to warm it up, and a fleet with no spare memory cannot regroup (docs/placement.md).
 
 Contradictions:

@@ -84,11 +84,7 @@ Three more runs had the final rules, at 4108ac30, with `--steady 22 --rollout 30
 The first was well through its steady window, with 2,129 µs and 9.4 packets for a request. Tracking made 0.01 remote calls and 0.10 hops over that whole run, so keys are followed. Direct, it makes about 0.1 and 0.85.
 
 The copies were one trigger, and what sustains a collapse is still there. The commonest failure was HAProxy's own 503, so it had marked the gateways down, and clients' dials timed out. The proxy needs 1.8 of its three cores in health, and
-each waiting request costs it a dial on both sides. We did not profile these runs. We would try these next, in this order, with a process that takes the proxy's cores as the trigger:
-
-1. Send to gateways that are marked down while none is up, or lengthen the 500 ms for a connect. Asking for two failed connects was not enough, since a stall of the proxy fails them all.
-2. Bound the rate at which the frontend accepts connections, so that those which are open keep the CPU.
-3. Give the rig's proxy more cores, and its wire one of its own, to learn how much of this is the rig's.
+each waiting request costs it a dial on both sides. We did not profile these runs. [A later entry](proxy-recovery.md) found that the proxy had run out of open files.
 
 ## What did not help
 
@@ -110,3 +106,15 @@ Stolen time falls with the work, so the signal is the stolen part of the CPU tha
 | 0.33 | 0.15 | 1 | 0.55 |
 | 0.33 | 0.8 | 0.69 to 0.72 | The same |
 | 0.33, from every machine | 0.35 | 1 | 1 |
+
+**On 24 real machines the proxy did not follow that.** It took only the part of its requests that a gateway passes on, and not the weight for calls. So a stalled machine kept its whole share until it was very busy, and then passed on most of what it still got.
+The proxy now follows the root of any weight under three quarters. These are from the same model, with noise, and with the proxy a second late:
+
+| The part that is withheld; the fleet's CPU | Its share of the work before; the part that it passed on | Now |
+| --- | --- | --- |
+| 0.33; 0.5 | 0.20 to 0.43; 0.58 | 0.23 to 0.31; none |
+| 0.33; 0.35 | 0.35 to 0.51; 0.36 | 0.22 to 0.31; none |
+| 0.33; 0.15 | 0.64; none | 0.23 to 0.31; none |
+| 0.33; 0.8 | 0.67 to 0.75; none | 0.58 to 0.81; none |
+
+Following every weight, and not only the low ones, raised the busiest machine of an even fleet from 0.81 to 0.84 of its CPU, or to 0.88 without the root.

@@ -85,11 +85,59 @@ On the rig, with the shares as kept:
 The fetch is the longest phase, and the only one that cannot run in the idle class, since the node and the kernel's packets do it. The last machine is the busiest, and its peers have no room to cut without it.
 So a fleet that is 80% busy needs a smaller fetch, or one that comes before the command. For the p99, the cut's own second remains, and no single cause of it was found.
 
+## Second by second
+
+A later run of the rig at peak, with 20 machines on a quiet host, sampled each process five times a second. It is one run. The cut came after 23.4 s, and the p99 through the rollout was 55 ms. CPU is in % of a machine.
+
+| seconds | what happens | booking p50 | p99 of each second | all CPU | the node | packets | the new version |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| the 6 before | | 25 to 28 | 36 to 44 | 75 | 6 | 44 | |
+| 0 to 2 | the managers' copies | 25 to 26 | 34 to 56 | 75 | 7 | 44 | |
+| 3 to 9 | the fetch | 28 to 30 | 41 to 63 | 82 | 9 | 48 | |
+| 10 to 16 | the heap is touched, in the idle class | 26 to 29 | 38 to 65 | 83 | 8 | 44 | 5 |
+| 17 to 22 | modules wait in `open`, and connect | 25 to 27 | 36 to 44 | 77 | 7 | 44 | 1 |
+| 23 | the cut | 28 | 94 | 81 | 8 | 45 | 20 |
+| 25, 26 | the old version's last requests end | 31, 28 | 104, 65 | 83, 77 | 10, 8 | 44 | 25 |
+| 27 to 32 | its exit | 25 to 27 | 36 to 51 | 74 | 7 | 43 | 25 |
+
+So against a usual second's 40 ms the ratio is about 1.35 and the worst second 2.6, and **both goals are still missed.** The fetch is the one phase that moves the median, by a tenth, and packets are most of its cost.
+
+**The two slow seconds were not explained.** `perf` on two machines that each held the whole program showed nothing at the cut or after it above 1.5% of a core, and their bookings were no slower then. The longest
+stall was the node's search of `/proc` as it takes the new version out of the idle class, at 6 ms on a host with hundreds of processes. So the cause probably needs remote calls, or a fuller machine.
+On 24 real machines the seconds of a rollout could not be told from those around it: the p99 was 57 ms through it and 71 before, in one run.
+
+### The binary travels compressed
+
+A manager compresses it once, from 23.6 to 12.3 MB, and each node passes on the bytes that it got. They are kept only in memory, so no damaged copy can last. If anything is wrong with them, the same source is asked for the plain file.
+
+These are three pairs of runs in turn, with two machines of the rig on a busy host, at `--packet-us 170 --memory-scale 0.02`:
+
+| | plain | compressed |
+| --- | --- | --- |
+| the fetch, s | 8.0, 7.5, 6.6 | 6.0, 5.2, 5.4 |
+| command to cut, s | 15.4, 15.1, 13.6 | 13.4, 13.3, 12.7 |
+| a machine's packets a second meanwhile, against 1,900 otherwise | about 2,500 | about 2,400 |
+
+The budget spends the saving on time, so the fetch is shorter and hardly gentler: a booking's median still rose by about 3 ms. It was not run at peak on 20 machines.
+
+Sending only the difference from the last binary was tried with Zstandard's dictionaries, and gained under 1% even for a change of one function. We think that the library's tables cannot index so large a dictionary.
+
+### Machines that a hypervisor starves
+
+Three rules let such machines hold the cut back. The changes are tested in models only.
+
+| it was | it is |
+| --- | --- |
+| A start got a tenth of the idle CPU while requests queued. With 60% stolen and 20% idle, 2 s of work took 50 s on two cores | Stolen time counts as spare, which makes that 12 s |
+| Only a tenth of the fleet could be left behind, and the worst tenth of real hosts was all starved | Starved machines that report no problem may make it a fifth |
+| Their stolen time counted as work for the others, which then seemed to have no room | Only the CPU that they were granted counts |
+
+The cut still waits for four fifths of each module's replicas, and for up to two minutes if the others would pass 75% of their CPU.
+
 ## Wrong guesses, and what was not built
 
 - **That every machine waited for the slowest owner of keys.** A tenth of the dials may be missing. Machines connect once the layout is known, and that waited for the measuring.
 - **That one thing makes the cut's second slow.** In `perf` of six machines on four cores, nothing in the 120 ms after the cut took over an eighth of a core beyond the usual, and the largest was one node's collection.
   Green's handshakes took a third of a core for 0.6 s, a second before the cut. The slow requests were those of the first 80 ms.
 - **A share that rises until requests feel it** was not built. [A second's queueing](background-budget.md#the-design) swings by more than the goal allows. The idle class needs no share, but a hypervisor's quota counts it.
-- **Compressing the binary** halves it, from 23.3 to 11.6 MB, since a fifth is debugging data that is compressed already. With the decompression, that saves an estimated quarter of the fetch's CPU. It was not built.
 - **Opening slow modules while the rest of the heap is touched** would save at most the 2 to 3 s for which the open is paused. It was not built.

@@ -29,7 +29,7 @@ costs, which processes already sample for the planner and for `placewell latency
 | A cold cache's CPU | The cheapest samples must have risen too, by the margin and by the square root of the whole rise. | The fastest requests' latency, which drifts with the store: it rolled back 8 of 20 caches with Zipf keys. The margin alone: 11 of 60, since the least of fewer hits is higher. Now none of 60. |
 | A slight rise that is not proven | A remark in a good verdict. | `doubtful`, which would stop a pipeline for every drift of a host. |
 | A leak | The pace of the live heap's growth, from report to report, over 40 s. | Sums over fixed windows: processes report in steps, and a cache that grew as t^0.7 was rolled back 20 times of 20. |
-| A dependency that fails 0.3 s after the cut | The number of requests that went well first. | Rolling back, and forward again if the old build fails too: a bad build that had spoiled the data would be deployed again. Restarting one process to see whether it serves again would tell the two apart, and is not built. |
+| A dependency that fails 0.3 s after the cut | The build is rolled back, as in v0.8.0. | Excusing it by the number of requests that went well first, which [let a broken build serve](bugs/dependency-fails-just-after-cut.md). Rolling back, and forward again if the old build fails too: a bad build that had spoiled the data would be deployed again. Restarting one process to see whether it serves again would tell the two apart, and is not built. |
 
 Builds that are slower only in the store, by under 100 ms, are missed. The store's time drifted threefold in the trace, and has no control. Counting operations would give one.
 
@@ -79,3 +79,23 @@ Forty-eight good builds cannot show 1 in 100, and none had a cold cache. The out
 - **Too few requests.** At these rates a fault of 0.2% is 6 to 14 requests in 10 s, where the margin and the baseline's uncertainty allow 2 to 5. The two that the second series missed had 7 and 9.
 - **Full cores.** The judge ignores the times of seconds in which the cores were over 85% busy, and other work filled these for much of the run. One missed route had gone from 3 to 11 ms, which the verdict stated.
   Comparing a route with the others of the same second could give the control that is lacking. A leak on cores that a compiler had filled ended as `doubtful`, and that was not traced.
+
+## A second measurement
+
+This followed [a check and its fixes](check-the-judge.md). Three machines shared four cores with their store and clients, and every module was `Contained`. `-seeds 50` now passes, with 581 of 600 bad builds undone and none of 1,300 good ones rejected.
+
+| Series | Result |
+| --- | --- |
+| `bench/releases/series workloads/releases.json bad --builds 16`, at 8,000 requests a second | 16 of 16. Copies dropped the 8 that failed or were wrong, whose shares were all over 2%. Twice the latency was undone after 20 to 29 s, 30% more CPU after 21 s, and a leak after 41 s. No request failed |
+| Good builds of it at 2,500 a second, with `--cold prices`, beside compilers and other clusters | 36 of 36 were called good. The old version had served for only half a minute, so its own cache was not full |
+| Larkspur with a tenth of its CPU, at 4,000 a second: 2% of charters or invoices fail or are wrong | 5 of 5 were dropped |
+| The same, with 0.2% of bookings, or of quotes, failing | One was dropped, and one undone after 5 s |
+| The same, with tracking or booking twice as slow, or with 30% more CPU | **0 of 3** |
+
+The slow builds double the time in a handler, which there is under a millisecond, and the judge ignores a rise of less than 0.5 ms. That is the probable cause, and was not traced.
+The costly build's modules used 214 µs a request against 196, but clean builds ranged from 161 to 205 µs in the same run, on a shared host. One slow build of the first series was undone for the CPU of its sleep, and not for its latency.
+
+So the goal holds where modules' costs stand clear of the host's drift, and is missed where they do not. Timing the three copies of a request against one another would remove the drift. The new version's process is cold then, which would need a control of its own.
+
+Further series ran at 8,000 requests a second, at `99dfd793`, once each. On the cheap workload, 20 of 20 builds with a fault in 2% of a route reached no client, 23 of 23 of every kind were stopped, and none of 47 good ones was rejected.
+On Larkspur, 9 of 11 bad builds were stopped. **Its series of good builds does not count:** the cluster was overloaded, 254,456 requests were not done, and one start took 314 s. That was not traced.

@@ -54,3 +54,19 @@ With the first form, twenty real machines spent 1,520 and 1,350 µs a request wi
 
 **It does not replace [rounds](spare-processors.md).** We had hoped to delete them. With eight machines on five cores, the best rate was 6,887 requests/s with them and 6,174 without, at medians of 10.0 and 5.5 ms.
 That is one search each, and the second had a worse layout.
+
+## Not kept: one processor for the node, on any machine
+
+On real machines of eight cores, Go's scheduler and its wake-ups were about half of a node's CPU. A node runs no user's code, so the reason for the limit of two cores does not hold for it ([patch](patches/node-single-processor.patch)).
+On three cores of one host, at 1,550 requests/s, a node then took 1.03, 0.98 and 0.99 s of CPU in 8 s, against 1.41, 1.43 and 1.37, with the same latencies.
+
+Three real machines of eight cores, at 5,000 requests/s, ran without it and with it in turn. The hypervisor withheld more CPU in every run with it, so those runs cannot clear it or condemn it.
+
+| | Without | With |
+| --- | --- | --- |
+| Share of the CPU that was stolen | 0.08, 0.14, 0.11 | 0.39, 0.20, 0.17 |
+| Share that was busy, less that | 0.25, 0.29, 0.27 | 0.28, 0.25, 0.24 |
+| Booking p99 before the rollout, ms | 38, 68, 39 | 146, 115, 82 |
+| The same through it | 40, 32, 57 | 105, 24, 28 |
+
+We had said beforehand that we would keep it only if the CPU fell and the p99 did not rise. One thread that the hypervisor stalls holds up the whole gateway, which may be why the tail grew.

@@ -97,3 +97,19 @@ The medians and the memory that stop other leads from going back and forth apply
 
 On real processes with that delay, the lead moved once, none of 1,042 later updates failed, and an update took 3 ms. `status` names the server in the notice `store_link_slow`.
 It still shows that server as `unreachable`, since its several round trips outlast the second that a status waits.
+
+## Chasing the hypervisor
+
+The two runs on 600 machines moved leads 102 times, for 21 shards. The hosts' records cover 98 of those moves. The stolen shares are means, of the 12 s before and the 20 s after.
+
+| The leader's load | Moves | Stolen from the old host, before | From the new one, before and after | Moved again within 30 s | A batch's mean time before and after, ms |
+| --- | --- | --- | --- | --- | --- |
+| under 0.7 | 37 | 7.6% | 2.0 and 4.1% | 8 | 3.6 and 4.1, in 13 moves |
+| 0.7 to 1 | 41 | 17.9% | 5.6 and 9.7% | 11 | 5.5 and 4.9, in 24; one more went from 3 to 63 |
+| 1 to 3 | 12 | 24.2% | 6.4 and 11.5% | 5 | 6.0 and 5.6, in 7; one more went from 6 to 287 |
+| over 3 | 8 | 25.8% | 23.5 and 13.5% | 4 | 13 and 3, in one |
+
+A batch's time is known only where the store was busy on both sides of a move. So moves off a host that is plainly worse help a little, and those under 0.7 gain nothing. A lead that has its host to itself now stays below that load.
+
+The loads over 3 were all the rule for slow links. A starved leader's own queue lengthens its round trip, so its lead went to hosts that were as starved, and the queue followed. In the [simulation](slow-shard.md) such a move held bookings for 5 to 12 s, and some were aborted.
+The round trip of a server that is stalled for 30% of the time no longer counts. One run on 600 machines has had the new rules, and showed that [a slow leader could not hand over](slow-shard.md#on-600-machines-again). A leader that is saturated without stalls can still make a vain move to each of its followers.

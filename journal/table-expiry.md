@@ -16,7 +16,7 @@ These options were weighed by argument. Only the chosen ones were built.
 | A rollback to a shorter expiry | It keeps the longer. | Refusing it. A rollback must not need thought. |
 | Which clock? | The shard's calendar, which counts elapsed time and gains at most 1% towards the wall clock. The manager's clock must agree. | The commit's instant, which never falls, so one wrong clock would move it for good. The shard's own time, which runs 9% slow and differs between shards. |
 
-A calendar that never jumps would need 700 days to make up for a week's outage. So it believes whatever lead the wall clock has kept for seven days.
+A calendar that never jumps would need 700 days to make up for a week's outage. So it believes whatever lead the wall clock has kept for seven days. A table with a shorter expiry [believes it sooner](bugs/outage-delays-expiry.md).
 
 ## The sweep
 

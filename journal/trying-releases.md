@@ -41,9 +41,8 @@ twin. That was tested within the hour: deferred writes and copied tables both la
 A call pays nothing for this. The twin has its own call graph, in which a site for an undeclared method is never made. The first version put a pointer in
 each request, which moved its allocation into the next size class; a budget test caught that, and the pointer now lies in the metadata of sampled requests.
 
-One way round the twin remains: a module can keep a context of the real agent, from `open` or `Background`. A profiler label marks a copy's goroutines, and the
-real agent refuses them such a context. The mark runs out 5 s after the copy, since a copy may be what starts a module's lazy worker. A module that hands
-a copy's work to an unmarked goroutine, as a batcher does, has made a false declaration, and only `CheckContained` and the test's own assertions can show it.
+One way round the twin remains: a module can keep a context of the real agent, from `open` or `Background`. The first guard against that ran out 5 s after the copy.
+[Two rules](kept-contexts.md) have replaced it.
 
 ## The verdict
 
@@ -100,6 +99,24 @@ is all that Larkspur's 600 cores have, that is 600 × 3 × 2.85 ms, or 5.1 cores
 four rollouts, the p99 of a quote was 6.6, 7.1, 7.0 and 6.8 ms in the 10 s before the deploy, and 6.0, 13.0, 14.2 and 9.3 ms in the last 10 s of copies. The
 profile is flat: the scratch store is 27%, and the comparison 11%. Leaving out the third copy when the first two agree would save a third, but would hide half of the noise, and
 so need 17 rounds in place of 10. Running the old version's copies in the idle class is not possible, since they share a process with real requests.
+
+## A pace that follows the idle CPU
+
+On a Larkspur with cheap modules, a sample took as much of the machines' CPU as ten requests or more, and not three. Samples are shared evenly among the routes, so most are of the heavy ones, and each wakes idle processes.
+The samples that a watch needs are fixed, so the only large lever is time, of which the goal allows 30 s. The fleet now spends about 8% of its idle CPU on them, or more if they would not otherwise end within 24 s.
+It goes back to the old pace once a copy differs, so a bad build is dropped as soon as before. A fleet of 250,000 requests a second is not slowed.
+
+Larkspur ran at 4,000 requests a second on four cores, with a tenth of its CPU and four rollouts for each pace. The two runs were made once each, one after the other, and the host was shared.
+
+| Pace | The copies took | Machines' CPU, before and during | A quote's p99 | A booking's p99 |
+| --- | --- | --- | --- | --- |
+| One sample for 25 requests | 12 s | 33%, 52% | 8.6, 14.6 ms | 50, 68 ms |
+| By the idle CPU | 24 s | 35%, 47% | 7.8, 9.3 ms | 28, 26 ms |
+
+A booking's p99 varied fourfold between the windows before a deploy, so only the quote's says much. The price is a later cut on a small and busy cluster.
+
+Two more savings were weighed, and not built. Comparing the new copy first with the real answer would leave one copy for a request that only reads, but those are under a third of the cost. Leaving out the third copy when two agree saves a third
+only on routes with no random ID or time, and hides half of the noise.
 
 ## Not done
 

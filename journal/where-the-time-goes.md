@@ -4,6 +4,8 @@
 and what do the slowest 1% of bookings and the last machines of a rollout wait for? One host cannot say. It has no hypervisor that stops a machine,
 its links are never quiet, and its twenty machines have no long tail.
 
+The same table for the code of v0.9.0 is with [the final runs](rehearsing-the-target.md#the-final-runs).
+
 **Method.** One run of `larkspur-atomic.json` at `e57cc798`, which has none of v0.9.0's speed work: 600 two-core machines on 150 hosts, 21 shards on 63, five managers and 37 client hosts,
 1,902 cores in all, in three zones, with TLS and full module memory. A rehearsal on 24 machines came first, and gave the traffic profile. [The summaries](runs/where-the-time-goes.txt) have both.
 `bench/timesheet/record` ran on every host. It reads the kernel's counters each second, sends 20 pings a second, and notes when a real-time thread wakes late. `bench/timesheet/table` sums that up.

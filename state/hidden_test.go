@@ -172,13 +172,12 @@ func (r *ranking) UnmarshalBinary(data []byte) error {
 	return nil
 }
 
+// A type that holds a map needs other fields to keep an order, and the deploy checks for those.
 func TestAnOrderThatOnlyALaterBuildKeeps(t *testing.T) {
-	_, table, old, _ := afterTheNewBuild(t, ranking{[]byte("the order of these")})
-	var wrong error
-	if change(old, table, func(r *ranking) { r.letters = append(r.letters, 'z') }) == nil {
-		wrong = errors.New("a build that keeps no order has changed the value")
-	}
-	knownbug.Expect(t, "shuffling-methods-lose-an-order", wrong)
+	ranked := ranking{[]byte("the order of these")}
+	_, table, old, next := afterTheNewBuild(t, ranked)
+	expectError(t, change(old, table, func(r *ranking) { r.letters = append(r.letters, 'z') }), "nothing was written")
+	expectOfNewBuild(next, t, table, ranked)
 }
 
 // A write stores the value that it is given, and a value that was read is no different from one that was built.

@@ -12,9 +12,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/placewell/placewell/internal/base/sleep"
-	"github.com/placewell/placewell/internal/store/archive"
+	"github.com/placewell/placewell/internal/store/backup/archive"
+	"github.com/placewell/placewell/internal/store/backup/restore"
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/store/restore"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 // This file has the commands of the store's continuous backup.
@@ -42,9 +43,9 @@ func isArchive(location string) bool {
 	return strings.Contains(location, "://") || err == nil && info.IsDir()
 }
 
-func openArchive(location string) (_ *archive.Archive, target kv.BackupTarget, err error) {
+func openArchive(location string) (_ *archive.Archive, target manage.BackupTarget, err error) {
 	if strings.Contains(location, "://") {
-		target = kv.BackupTarget{Location: location, AccessKey: os.Getenv(accessKeyEnv), SecretKey: os.Getenv(secretKeyEnv)}
+		target = manage.BackupTarget{Location: location, AccessKey: os.Getenv(accessKeyEnv), SecretKey: os.Getenv(secretKeyEnv)}
 	} else if target.Location, err = filepath.Abs(location); err != nil || !isArchive(location) {
 		return nil, target, fmt.Errorf("%s is neither a directory that exists nor a URL", location)
 	}
@@ -87,7 +88,7 @@ func startBackupCommand() *cobra.Command {
 		if err := opened.Claim(ctx, archive.Owner{Cluster: o.Dialer.Credential.Cluster(), Store: store.Map().Store()}); err != nil {
 			return err
 		}
-		plan := kv.BackupPlan{Target: target, Retention: *retention, AtLeastAsBefore: !cmd.Flags().Changed("retention")}
+		plan := manage.BackupPlan{Target: target, Retention: *retention, AtLeastAsBefore: !cmd.Flags().Changed("retention")}
 		if plan.AtLeastAsBefore {
 			last, err := opened.LastRetention(ctx, 0)
 			if err != nil {
@@ -126,7 +127,7 @@ func stopBackupCommand() *cobra.Command {
 	return operate(&cobra.Command{
 		Use: "stop", Short: "Stop the continuous backup, and leave what it has written", Args: cobra.NoArgs,
 	}, func(ctx context.Context, o operator) error {
-		return o.report(o.PlanBackup(ctx, kv.BackupPlan{}), "the continuous backup is stopped")
+		return o.report(o.PlanBackup(ctx, manage.BackupPlan{}), "the continuous backup is stopped")
 	})
 }
 

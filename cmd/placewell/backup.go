@@ -17,7 +17,7 @@ import (
 	"github.com/placewell/placewell/internal/base/durable"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/manager/admin"
-	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/backup/backupfile"
 )
 
 func backupCommand() *cobra.Command {
@@ -48,7 +48,7 @@ func backupCommand() *cobra.Command {
 		var records int
 		write := func(ctx context.Context, w io.Writer) error { return o.BackUpStore(ctx, store, w) }
 		err = writeBackup(ctx, o.args[0], write, func(backup io.Reader) (_ bool, err error) {
-			records, err = kv.CountRecords(backup)
+			records, err = backupfile.CountRecords(backup)
 			return records > 0, err
 		})
 		return o.report(err, fmt.Sprintf("wrote %s, with %d records", o.args[0], records))

@@ -12,7 +12,8 @@ import (
 	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/finder"
-	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/replica"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -37,7 +38,7 @@ func (o operator) clusterStatus(ctx context.Context) (s clusterStatus, err error
 	if len(s.Managers) > 0 && !slices.ContainsFunc(s.Managers, func(r admin.Replica) bool { return r.Release != "" }) {
 		s.Managers = o.Replicas(ctx) // A leader that is not upgraded yet does not know their releases.
 	}
-	store := kv.NewClient(o.Dialer, 0)
+	store := manage.NewClient(o.Dialer, 0)
 	defer store.Close()
 	s.Shards = admin.ShardHealth(ctx, o.Dialer, store, s.Stores)
 	s.Store.Explain(s.Shards)
@@ -76,8 +77,13 @@ func adviseOn(managers []admin.Replica) string {
 		return "those that answer are empty; for a new cluster, start them all and run `placewell bootstrap`"
 	}
 	in := map[string][]string{}
+	lost := slices.ContainsFunc(managers, func(r admin.Replica) bool { return r.Waiting == replica.LostMajority })
 	for _, r := range managers {
-		in[r.State] = append(in[r.State], r.Address)
+		state := r.State
+		if lost && r.Waiting == replica.AwaitsCopy { // It has heard from its group, and still has nothing.
+			state = "empty"
+		}
+		in[state] = append(in[state], r.Address)
 	}
 	if in["unreachable"] == nil && 2*len(in["empty"]) < len(managers) {
 		return "all answer, and are electing one; if that lasts, check that they can reach one another"

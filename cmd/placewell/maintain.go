@@ -15,6 +15,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/enrol"
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 func shardCommand() *cobra.Command {
@@ -173,7 +174,7 @@ func (o operator) stores(ctx context.Context) (*kv.Map, error) {
 }
 
 // store returns a client of the store.
-func (o operator) store(ctx context.Context) (*kv.Client, error) {
+func (o operator) store(ctx context.Context) (*manage.Client, error) {
 	stores, err := o.stores(ctx)
 	if err != nil {
 		return nil, err

@@ -16,7 +16,7 @@ import (
 
 	"github.com/placewell/placewell/internal/cluster/enrol"
 	"github.com/placewell/placewell/internal/manager/admin"
-	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -35,7 +35,7 @@ type operator struct {
 	args []string
 	out  io.Writer
 	// shards has no map until store has been called.
-	shards *kv.Client
+	shards *manage.Client
 }
 
 // operate makes cmd an operator's command: one that needs a credential whose role allows it.
@@ -58,7 +58,7 @@ func operate(cmd *cobra.Command, run func(context.Context, operator) error) *cob
 			fmt.Fprintf(cmd.ErrOrStderr(), "warning: %s expires on %s; make another with `placewell credential`\n", credential, ends.Format(time.DateOnly))
 		}
 		recallManagers(client, credential)
-		shards := kv.NewClient(client.Dialer, rand.Uint64())
+		shards := manage.NewClient(client.Dialer, rand.Uint64())
 		defer shards.Close()
 		err = operator{client, args, cmd.OutOrStdout(), shards}.audited(cmd, run)
 		if unsaved := rememberManagers(cmd.Context(), client, credential); unsaved != nil {

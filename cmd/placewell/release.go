@@ -29,7 +29,8 @@ reason, if it is dropped before its cut, or is judged bad and rolled back. It is
 if it serves, but could not be called good.
 
 One given during another rollout follows it. One that repeats the latest, with the
-same binary and settings, starts nothing and waits for that.
+same binary and settings, starts nothing and waits for that. A rollback that
+begins after this command drops it, even while it still builds or uploads.
 
 The settings are those of --config. Without it, the serving version's settings are
 kept, and a placewell.toml in the program's directory is not read.
@@ -69,6 +70,7 @@ this host, since it is run here to list its modules.`,
 		if err != nil {
 			return err
 		}
+		d.Since = lastVersion(status) + 1
 		platform, err := clusterPlatform(status.Machines)
 		if err != nil {
 			return err
@@ -127,10 +129,9 @@ func (o operator) nameRollout(ctx context.Context, d *admin.Deploy, p program, b
 	if err != nil {
 		return false, err
 	}
-	var last uint64
 	var latest admin.Rollout
 	for _, r := range status.Rollouts {
-		if last = r.Version; r.State != admin.Dropped {
+		if r.State != admin.Dropped {
 			latest = r
 		}
 	}
@@ -140,7 +141,7 @@ func (o operator) nameRollout(ctx context.Context, d *admin.Deploy, p program, b
 	differs := latest.Version == before.Version && !bytes.Equal(p.release.Config, before.Text) ||
 		latest.SettingsPending && !d.KeepSettings
 	if again || superseded || differs || !strings.HasPrefix(latest.ID, prefix) {
-		d.ID = fmt.Sprint(prefix, last)
+		d.ID = fmt.Sprint(prefix, lastVersion(status))
 		return false, nil
 	}
 	d.ID = latest.ID
@@ -153,6 +154,14 @@ func (o operator) nameRollout(ctx context.Context, d *admin.Deploy, p program, b
 	}
 	fmt.Fprintf(o.out, "version %d, with this binary and these settings, is under way already\n", latest.Version)
 	return d.DryRun, nil
+}
+
+// lastVersion returns the highest version in history, or 0.
+func lastVersion(status admin.Status) uint64 {
+	if len(status.Rollouts) == 0 {
+		return 0
+	}
+	return status.Rollouts[len(status.Rollouts)-1].Version
 }
 
 func rolloutFlags(cmd *cobra.Command) *admin.Deploy {

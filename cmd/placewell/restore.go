@@ -14,9 +14,9 @@ import (
 	agenttable "github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/manager/admin"
-	"github.com/placewell/placewell/internal/store/archive"
-	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/store/restore"
+	"github.com/placewell/placewell/internal/store/backup/archive"
+	"github.com/placewell/placewell/internal/store/backup/restore"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 func restoreStoreCommand() *cobra.Command {
@@ -42,7 +42,7 @@ func restoreStoreCommand() *cobra.Command {
 }
 
 func (o operator) restoreFile(ctx context.Context, file io.ReadSeeker, acceptLoss bool) error {
-	return o.restoreStore(ctx, func(store *kv.Client) (err error) {
+	return o.restoreStore(ctx, func(store *manage.Client) (err error) {
 		if acceptLoss {
 			err = patiently(ctx, func(ctx context.Context) error { return o.FoundEmptiedShards(ctx, store.Map()) })
 		} else {
@@ -62,14 +62,14 @@ func (o operator) restoreArchive(ctx context.Context, flags *pastFlags, order re
 	}
 	order.KeySpace, order.Dialer, order.Managers = ledger.Space, o.Dialer, o.Client
 	order.Say = func(step string) { fmt.Fprintln(o.out, step) }
-	return o.restoreStore(ctx, func(store *kv.Client) error {
+	return o.restoreStore(ctx, func(store *manage.Client) error {
 		flags.askManagers(o)
 		order.Client, order.History = store, flags.history
 		return order.Run(ctx)
 	})
 }
 
-func (o operator) restoreStore(ctx context.Context, load func(*kv.Client) error) error {
+func (o operator) restoreStore(ctx context.Context, load func(*manage.Client) error) error {
 	// Restored managers may yet learn of more shards from the machines.
 	if err := o.AwaitShards(ctx); err != nil {
 		return err
@@ -111,7 +111,7 @@ func restoreTableCommand() *cobra.Command {
 	})
 }
 
-func (o operator) copyTable(ctx context.Context, past *restore.Past, store *kv.Client, table admin.CopiedTable, without []string) error {
+func (o operator) copyTable(ctx context.Context, past *restore.Past, store *manage.Client, table admin.CopiedTable, without []string) error {
 	use, err := o.Erasures(ctx, table)
 	if err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 func removeShardCommand() *cobra.Command {
@@ -71,7 +72,7 @@ func parseSlots(text string) (kv.Span, error) {
 
 type shardHeat struct {
 	Shard int `json:"shard"`
-	kv.Heat
+	manage.Heat
 }
 
 func hotSlotsCommand() *cobra.Command {

@@ -94,7 +94,7 @@ func showTables(out io.Writer, tables []schema.Summary) {
 		case t.Sweeping:
 			fmt.Fprintln(out, "  it is being swept")
 		case t.Due:
-			fmt.Fprintln(out, "  it is due to be swept, once a deploy has ended; `deploy --again` will do")
+			fmt.Fprintln(out, "  it is due to be swept, once a deploy has ended; `deploy PROGRAM --again` will do")
 		case t.Mixed && t.Number != nil:
 			fmt.Fprintf(out, "  the first deploy after the rollback window converts it to schema number %d\n", *t.Number)
 		}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -15,12 +16,13 @@ import (
 	"github.com/placewell/placewell/internal/agent/task"
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/store/queue"
 )
 
 func taskCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "task", Short: "List, retry or drop the program's tasks, which `status` counts"}
-	cmd.AddCommand(taskListCommand(), taskRetryCommand(), taskDropCommand(), taskResumeCommand())
+	cmd := &cobra.Command{Use: "task", Short: "List, retry, drop or cancel the program's tasks, which `status` counts"}
+	cmd.AddCommand(taskListCommand(), taskRetryCommand(), taskDropCommand(), taskCancelCommand(), taskResumeCommand())
 	return cmd
 }
 
@@ -39,6 +41,8 @@ func showBacklogs(out io.Writer, backlogs []queue.Backlog, noMachine bool) {
 // listedTask is a queue.Task as it is printed.
 type listedTask struct {
 	ID       string    `json:"id"`
+	Key      string    `json:"key,omitempty"`
+	State    string    `json:"state"`
 	Time     time.Time `json:"time"`
 	Attempts int       `json:"attempts"`
 	Argument any       `json:"argument"`
@@ -54,36 +58,49 @@ func taskListCommand() *cobra.Command {
 	}
 	state := stateFlag(cmd, queue.Failed, queue.Held, queue.Waiting, queue.Running)
 	limit := cmd.Flags().Uint("limit", 100, "list at most so many, or all with 0")
+	key := cmd.Flags().String("key", "", "list the tasks with this key in the order in which they run, whatever their states")
+	cmd.MarkFlagsMutuallyExclusive("key", "state")
 	return query(cmd, func(ctx context.Context, o operator) ([]listedTask, error) {
 		table, store, err := o.tasks(ctx)
 		if err != nil {
 			return nil, err
 		}
 		tasks := []listedTask{}
-		err = task.Selection{Kind: o.args[0], State: *state}.Each(ctx, store, func(t queue.Task) bool {
-			listed := listedTask{ID: t.ID, Time: t.Time.Time(), Attempts: t.Attempts, Cause: t.Cause}
+		var keyErr error
+		list := func(t queue.Task) bool {
+			listed := listedTask{ID: t.ID, Key: *key, State: state.String(), Time: t.Time.Time(), Attempts: t.Attempts, Cause: t.Cause}
+			if *key != "" {
+				listed.State = t.State.String()
+			} else {
+				listed.Key, keyErr = queue.KeyOf(ctx, store, &t)
+			}
 			if forms, err := inspectRecord(table, t.Value); err == nil {
 				listed.Argument = forms[0].Value
 			}
 			tasks = append(tasks, listed)
-			return uint(len(tasks)) != *limit
-		})
-		return tasks, err
+			return uint(len(tasks)) != *limit && keyErr == nil
+		}
+		if *key != "" {
+			err = queue.EachWithKey(ctx, store, o.args[0], *key, list)
+		} else {
+			err = task.Selection{Kind: o.args[0], State: *state}.Each(ctx, store, list)
+		}
+		return tasks, cmp.Or(err, keyErr)
 	}, showTasks)
 }
 
 func showTasks(out io.Writer, tasks []listedTask) {
-	t := newTable(out, "ID", "TIME", "ATTEMPTS", "ARGUMENT", "CAUSE")
+	t := newTable(out, "ID", "KEY", "STATE", "TIME", "ATTEMPTS", "ARGUMENT", "CAUSE")
 	for _, task := range tasks {
 		argument, _ := json.Marshal(task.Argument) // Inspect gives only what encodes.
-		t.row(task.ID, task.Time.Format(time.RFC3339), fmt.Sprint(task.Attempts), shorten(string(argument), 60), task.Cause)
+		t.row(task.ID, shorten(task.Key, 40), task.State, task.Time.Format(time.RFC3339), fmt.Sprint(task.Attempts), shorten(string(argument), 60), task.Cause)
 	}
 	t.end()
 }
 
 func taskRetryCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "retry TASK [ID...]", Short: "Run tasks again that gave up or are held, with their old IDs and all their retries"}
-	retry := func(ctx context.Context, o operator, store *kv.Client, tasks task.Selection) (int, error) {
+	retry := func(ctx context.Context, o operator, store *manage.Client, tasks task.Selection) (int, error) {
 		status, err := o.Status(ctx)
 		if err != nil {
 			return 0, err
@@ -98,13 +115,32 @@ func taskRetryCommand() *cobra.Command {
 
 func taskDropCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "drop TASK [ID...]", Short: "Delete tasks, by default among those that gave up"}
-	drop := func(ctx context.Context, _ operator, store *kv.Client, tasks task.Selection) (int, error) {
+	drop := func(ctx context.Context, _ operator, store *manage.Client, tasks task.Selection) (int, error) {
 		return tasks.Drop(ctx, store)
 	}
 	return changeTasks(cmd, stateFlag(cmd, queue.Failed, queue.Held, queue.Waiting, queue.Running), "dropped", drop)
 }
 
-type taskChange func(context.Context, operator, *kv.Client, task.Selection) (found int, _ error)
+func taskCancelCommand() *cobra.Command {
+	return operate(&cobra.Command{
+		Use:   "cancel TASK KEY",
+		Short: "Cancel all the tasks of one kind that have a key, as the program's Cancel does",
+		Args:  cobra.ExactArgs(2),
+	}, func(ctx context.Context, o operator) error {
+		_, store, err := o.tasks(ctx)
+		if err != nil {
+			return err
+		}
+		found := false
+		err = queue.EachWithKey(ctx, store, o.args[0], o.args[1], func(queue.Task) bool { found = true; return false })
+		if err != nil || !found {
+			return cmp.Or(err, fmt.Errorf("no task %s has the key %q", o.args[0], o.args[1]))
+		}
+		return queue.Command(ctx, store, kv.Writer{}, kv.LineOf(queue.SpacePrefix+o.args[0], o.args[1]), kv.LineCommand{})
+	})
+}
+
+type taskChange func(context.Context, operator, *manage.Client, task.Selection) (found int, _ error)
 
 func changeTasks(cmd *cobra.Command, state *queue.State, done string, change taskChange) *cobra.Command {
 	cmd.Args = cobra.MinimumNArgs(1)
@@ -159,7 +195,7 @@ func stateFlag(cmd *cobra.Command, states ...queue.State) *queue.State {
 }
 
 // tasks returns the table of the kind of task that the command names, and a client of the store.
-func (o operator) tasks(ctx context.Context) (table schema.Summary, _ *kv.Client, _ error) {
+func (o operator) tasks(ctx context.Context) (table schema.Summary, _ *manage.Client, _ error) {
 	tables, err := o.Tables(ctx)
 	if err != nil {
 		return table, nil, err

@@ -24,6 +24,7 @@ func fleetCommand() *cobra.Command {
 func prepareCommand() *cobra.Command {
 	var s trial.Settings
 	var ownEvents bool
+	var before int
 	cmd := &cobra.Command{
 		Use:   "prepare FILE BUNDLE",
 		Short: "Build a directory to copy to every host",
@@ -32,11 +33,12 @@ func prepareCommand() *cobra.Command {
 			if _, err := readWorkload(args[0], &s); err != nil {
 				return err
 			}
-			return fleet.Prepare(cmd.Context(), s, args[1], ownEvents)
+			return fleet.Prepare(cmd.Context(), s, args[1], ownEvents, before)
 		},
 	}
 	programFlags(cmd.Flags(), &s)
 	cmd.Flags().BoolVar(&ownEvents, "own-events", false, "run the file's own phases and events, in place of a --scenario")
+	cmd.Flags().IntVar(&before, "rollouts-before", 0, "make builds for that many more rollouts, as the hosts' flag of this name needs")
 	return cmd
 }
 
@@ -49,8 +51,8 @@ func hostCommand() *cobra.Command {
 		Long: `Plays one host's part in a run. Give every host the same flags and list, and its own --index.
 
 The first host conducts, and gives the report and the verdict. Then come the --manager-hosts,
-the --store-hosts and the --client-hosts. The rest run modules. A server's host that loses its
-power rejoins the run, with its disks, if the same command is run on it again.
+the --store-hosts, the --client-hosts and the --proxy-hosts. The rest run modules. A server's host
+that loses its power rejoins the run, with its disks, if the same command is run on it again.
 
 Exit status of the first host: 0 no promise was broken; 1 one was; 2 no verdict, as when
 evidence is missing; 3 the generator fell behind.`,
@@ -79,6 +81,7 @@ evidence is missing; 3 the generator fell behind.`,
 	f.Float64Var(&h.Scenario.SteadyS, "steady", 30, "seconds at that load before the first event, after the ramp")
 	f.StringSliceVar(&h.Scenario.Ramp, "ramp", []string{"30:0.15", "15:0.5"}, "the `steps` that warm the cluster up, each SECONDS:SHARE of --load")
 	f.Float64Var(&h.Scenario.RolloutS, "rollout", 80, "seconds given to each deploy")
+	f.IntVar(&h.Scenario.Before, "rollouts-before", 0, "plain rollouts that come ahead of the scenario")
 	f.Float64Var(&h.Rate, "rate", 0, "total requests a second at load 1 (default: machines x peak_per_machine)")
 	f.IntVar(&h.Managers, "managers", 5, "manager replicas")
 	f.IntVar(&h.ManagerHosts, "manager-hosts", 0, "hosts for them; with 0 they run on the first host")
@@ -86,6 +89,8 @@ evidence is missing; 3 the generator fell behind.`,
 	f.IntVar(&h.StoreHosts, "store-hosts", 3, "hosts over which those are spread")
 	f.IntVar(&h.Zones, "zones", 0, zonesUsage)
 	f.IntVar(&h.ClientHosts, "client-hosts", 2, "hosts that send the traffic")
+	f.StringVar(&h.HAProxy, "haproxy", "", "send the traffic through the HAProxy at this absolute `path`, which follows the plan")
+	f.IntVar(&h.ProxyHosts, "proxy-hosts", 0, "hosts for it; with 0, each client host runs one for its own traffic")
 	f.IntVar(&h.NodesPerHost, "nodes-per-host", 1, "machines on each of the other hosts, each with cores of its own")
 	f.IntVar(&h.CoresPerNode, "cores-per-node", 0, "the cores of each (default: an equal share of the host's)")
 	f.DurationVar(&standby, "standby", 15*time.Second, "the managers' --standby; a short one puts the old version's exit inside the run")
@@ -97,6 +102,8 @@ evidence is missing; 3 the generator fell behind.`,
 	f.StringSliceVar(&h.Via, "via", nil, "send the traffic through the load balancers at these `URLs`")
 	profileFlags(f, &h.Profile)
 	f.StringVar(&h.FromBackup, "from-backup", "", "start with the store that this backup `file` on the first host holds")
+	f.StringVar(&h.Fill, "fill", "", "fill the store by this `command`, such as bench/bigstore/fill, on every host of the store; "+
+		"the hosts of clients and modules need to start only as it ends")
 	f.StringVar(&h.BackupTo, "backup-to", "", "keep a continuous backup at this empty `target`, and report its greatest age")
 	f.Uint64Var(&h.Seed, "seed", 1, "the seed of traffic and targets")
 	f.DurationVar(&h.Within, "within", 9*time.Minute, "give up, with no verdict, after this long")

@@ -113,7 +113,7 @@ func loadCommand() *cobra.Command {
 		Short: "Send one client host's share of the traffic",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return trial.Load(cmd.Context(), args[0], history, nil, os.Stdout)
+			return trial.Load(cmd.Context(), args[0], history, nil, nil, os.Stdout)
 		},
 	}
 	cmd.Flags().StringVar(&history, "history", "", "write each of this host's attempts to this `file`")

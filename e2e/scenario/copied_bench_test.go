@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,6 +24,7 @@ import (
 var (
 	copiedRows     = flag.Int("copied-rows", 0, "the size of the table on which TestTheSpeedOfACopiedTable runs")
 	copiedRate     = flag.Int("copied-rate", 5000, "how many of its rows change each second")
+	copiedQuotes   = flag.Int("copied-quotes", 0, "how many requests a second read seven rows each meanwhile")
 	copiedShards   = flag.Int("copied-shards", 1, "its number of shards")
 	copiedMachines = flag.String("copied-machines", "12,120", "the sizes to which its fleet grows")
 )
@@ -97,6 +99,31 @@ func (r *rig) post(m *local.Member, path string) string {
 	return body
 }
 
+// quote sends requests to the machines in turn at -copied-quotes a second, or as fast as they answer, and counts those that are done.
+func (r *rig) quote(done *atomic.Int64, length time.Duration) {
+	const senders = 64
+	reusing := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: senders}}
+	defer reusing.CloseIdleConnections()
+	var sending sync.WaitGroup
+	began := time.Now()
+	for first := range senders {
+		sending.Go(func() {
+			for i := first; time.Since(began) < length; i += senders {
+				time.Sleep(time.Until(began.Add(time.Duration(i) * time.Second / time.Duration(*copiedQuotes))))
+				response, err := reusing.Post(fmt.Sprint(r.Machines[i/senders%len(r.Machines)].Gateway, "/do/quote/any?rows=", *copiedRows), "", nil)
+				if err != nil {
+					r.t.Error(err)
+					return
+				}
+				if _, err := io.Copy(io.Discard, response.Body); response.Body.Close() == nil && err == nil && response.StatusCode == http.StatusOK {
+					done.Add(1)
+				}
+			}
+		})
+	}
+	sending.Wait()
+}
+
 // churn changes rows for a while, and reports the CPU that this took, and how long the slowest watcher took to see each change.
 func (r *rig) churn(what string, watchers []*local.Member) {
 	const seconds = 10
@@ -124,9 +151,17 @@ func (r *rig) churn(what string, watchers []*local.Member) {
 	}
 	stores, idle := slices.Concat(r.Shards...), except(r.Machines[2:], watchers)
 	idleCPU, storeCPU, began := cpu(idle), cpu(stores), time.Now() // The first takes seconds in a large fleet.
+	var quotes atomic.Int64
+	if watchers != nil && *copiedQuotes > 0 {
+		watching.Go(func() { r.quote(&quotes, seconds*time.Second) })
+	}
 	changed := r.post(r.Machines[1], fmt.Sprintf("/do/churn/all?rows=%d&rate=%d&seconds=%d", *copiedRows, *copiedRate, seconds))
 	took := time.Since(began).Seconds()
-	report := fmt.Sprintf("%s: %s changes in %.1f s; the store used %.3f cores", what, changed, took, (cpu(stores)-storeCPU).Seconds()/took)
+	storeCPU = cpu(stores) - storeCPU
+	report := fmt.Sprintf("%s: %s changes in %.1f s; the store used %.3f cores", what, changed, took, storeCPU.Seconds()/took)
+	if done := quotes.Load(); done > 0 {
+		report += fmt.Sprintf(", or %d µs for each of %d requests", storeCPU.Microseconds()/done, done)
+	}
 	if len(idle) > 0 {
 		report += fmt.Sprintf(", and a machine with no requests %.4f", (cpu(idle)-idleCPU).Seconds()/took/float64(len(idle)))
 	}

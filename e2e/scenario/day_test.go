@@ -12,12 +12,9 @@ import (
 	"math"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -72,7 +69,7 @@ func BenchmarkADay(b *testing.B) {
 	var scaler autoscaler
 	l.Proxy = func(c *local.Cluster) (string, error) {
 		scaler.prepare(c, l.NodeFlags)
-		return startProxy(b, c, filepath.Join(l.Dir, "bin", "placewell")), nil
+		return startProxy(b, c), nil
 	}
 	r := judge(b, l, func(ctx context.Context, _ *fault.Injector) error { return scaler.run(ctx, *dayLength) })
 	saved := 1 - scaler.machineSeconds/(float64(scaler.largest)*day)
@@ -85,29 +82,17 @@ func BenchmarkADay(b *testing.B) {
 }
 
 // startProxy runs the shipped HAProxy file with `placewell haproxy`, and returns its URL once it serves.
-func startProxy(t testing.TB, c *local.Cluster, placewell string) string {
+func startProxy(t testing.TB, c *local.Cluster) string {
 	haproxy, err := exec.LookPath("haproxy")
 	if err != nil {
 		need.Missing(t, err)
 	}
-	address, file, socket := c.NewMember("node", "proxy").Address, filepath.Join(c.Dir, "haproxy.cfg"), filepath.Join(c.Dir, "master")
-	text, _, _ := strings.Cut(string(must.Get(os.ReadFile("../../deploy/haproxy.cfg"))), "    server gateway1")
-	text = strings.NewReplacer("user haproxy\n", "\n", "group haproxy\n", "\n", "/run/haproxy-10.0.0.100:80", c.Dir+"/anew", "10.0.0.100:80", address).Replace(text)
-	must.Pass(t, os.WriteFile(file, []byte(text), 0o600))
-	log := must.Have(os.Create(filepath.Join(c.Dir, "logs", "proxy.log")))(t)
-	defer log.Close()
-	for _, cmd := range []*exec.Cmd{
-		exec.Command(haproxy, "-W", "-db", "-n", "8000", "-S", socket, "-f", file),
-		exec.Command(placewell, "haproxy", file, "--socket", socket, "--credential", filepath.Join(c.Dir, "viewer.json")),
-	} {
-		cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM}
-		must.Pass(t, local.Spawn(cmd))
-		t.Cleanup(func() {
-			_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) // fails only if it has exited
-			_ = cmd.Wait()                                      // reports only the signal
-		})
-	}
-	must.Eventually(t, "the proxy follows the plan", func() bool { return strings.Contains(string(must.Get(os.ReadFile(log.Name()))), "follows the plan") })
+	address := c.NewMember("node", "proxy").Address
+	proxy := must.Have(c.StartProxy(haproxy, "../../deploy/haproxy.cfg", address))(t)
+	t.Cleanup(proxy.Close)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	must.Pass(t, proxy.AwaitPlan(ctx, firstMachines))
 	return "http://" + address
 }
 

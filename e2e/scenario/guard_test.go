@@ -17,6 +17,7 @@ import (
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 	"github.com/placewell/placewell/internal/trial/local"
@@ -66,7 +67,7 @@ func TestEachServiceTakesOnlyItsRoles(t *testing.T) {
 	}
 
 	// A module may use the store, but not fence a version out of it.
-	shards := kv.NewClient(&rpc.Dialer{Credential: must.Have(authority.Issue(pki.Process, "guest"))(t)}, 1)
+	shards := manage.NewClient(&rpc.Dialer{Credential: must.Have(authority.Issue(pki.Process, "guest"))(t)}, 1)
 	defer shards.Close()
 	shards.SetMap(r.status().Stores)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)

@@ -20,7 +20,7 @@ import (
 	"github.com/placewell/placewell/internal/trial/workload"
 )
 
-func postgres(t *testing.T) *localpg.Server {
+func postgres(t testing.TB) *localpg.Server {
 	server := must.Have(localpg.New())(t)
 	t.Cleanup(func() { must.Pass(t, server.Close()) })
 	return server

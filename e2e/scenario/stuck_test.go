@@ -22,8 +22,10 @@ import (
 )
 
 // newSicklyRig returns three machines that serve sickly.
-func newSicklyRig(t *testing.T) *rig {
-	r := newEmptyRig(t, local.Options{Machines: 3})
+func newSicklyRig(t *testing.T) *rig { return newSicklyFleet(t, 3) }
+
+func newSicklyFleet(t *testing.T, machines int) *rig {
+	r := newEmptyRig(t, local.Options{Machines: machines})
 	must.Pass(t, os.WriteFile(r.file("config"), fmt.Appendf(nil, "shop.Dir = %[1]q\npricing.Dir = %[1]q\ndepot.Dir = %[1]q\ntariffs.Dir = %[1]q\n", r.Dir), 0o600))
 	must.Pass(t, r.deploy(r.binary("sickly")))
 	for _, gateway := range r.Gateways() {

@@ -22,13 +22,21 @@ var (
 	taskRate     = flag.Int("tasks.rate", 5000, "how many more are sent, and fall due, each second")
 	taskSeconds  = flag.Int("tasks.seconds", 120, "for how long")
 	taskDelay    = flag.Duration("tasks.delay", 30*time.Second, "how long after its sending each is due")
+	taskKeys     = flag.Int("tasks.keys", 0, "how many keys those have, with uneven shares")
+	taskCancels  = flag.Bool("tasks.cancel", false, "give each a key of its own, and cancel all but the last 400")
+	taskPostgres = flag.Bool("tasks.postgres", false, "keep them in PostgreSQL")
 	taskProfiles = flag.String("tasks.profiles", "", "a `directory` for the store servers' profiles of the last 10 s")
 )
 
 // BenchmarkTasks measures how late tasks start, on one machine and one shard of three replicas.
 func BenchmarkTasks(b *testing.B) {
 	binaries := os.Getenv(binariesEnv)
-	c := must.Have(local.Start(b.Context(), local.Options{Binary: filepath.Join(binaries, "placewell"), Machines: 1}))(b)
+	options := local.Options{Binary: filepath.Join(binaries, "placewell"), Machines: 1}
+	if *taskPostgres {
+		database := postgres(b)
+		options.Postgres, options.PostgresNoFailover = []string{database.URL(database.Address)}, true
+	}
+	c := must.Have(local.Start(b.Context(), options))(b)
 	defer c.Close()
 	must.Have(c.Run(b.Context(), "deploy", filepath.Join(binaries, "errands")))(b)
 	post := func(format string, args ...any) string {
@@ -55,11 +63,16 @@ func BenchmarkTasks(b *testing.B) {
 			}
 		})
 	}
-	post("/timers/%d/%v/%v", count, *taskDelay, time.Second/time.Duration(*taskRate))
+	runs, query := count, fmt.Sprint("keys=", *taskKeys)
+	if began = time.Now(); *taskCancels {
+		runs, query = 400, "cancel"
+	}
+	post("/timers/%d/%v/%v?%s", count, *taskDelay, time.Second/time.Duration(*taskRate), query)
+	b.ReportMetric(float64(count)/time.Since(began).Seconds(), "paced/s")
 	time.Sleep(*taskDelay)
 	profiles.Wait()
 	var started, median, p99, most float64
-	for int(started) < count {
+	for int(started) < runs {
 		time.Sleep(time.Second)
 		must.Have(fmt.Sscan(post("/lateness"), &started, &median, &p99, &most))(b)
 	}
@@ -68,6 +81,6 @@ func BenchmarkTasks(b *testing.B) {
 	b.ReportMetric(most, "max-late-ms")
 	after := c.CPUByMember()
 	for _, m := range append(c.Shards[0], c.Machines...) {
-		b.ReportMetric(float64((after[m.Name]-before[m.Name]).Microseconds())/started, m.Name+"-µs/task")
+		b.ReportMetric(float64((after[m.Name]-before[m.Name]).Microseconds())/float64(count), m.Name+"-µs/task")
 	}
 }

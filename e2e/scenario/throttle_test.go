@@ -4,6 +4,7 @@ package scenario
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -39,7 +40,8 @@ func stateOf(pid int) string {
 func isStopped(pid int) bool { return stateOf(pid) == stopped }
 
 // catchThrottling returns a machine whose node it has frozen while that had a process stopped.
-func catchThrottling(ctx context.Context, machines []*local.Member) (*local.Member, error) {
+func catchThrottling(ctx context.Context, cluster *local.Cluster) (*local.Member, error) {
+	machines := cluster.Machines
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	for ctx.Err() == nil {
@@ -64,6 +66,54 @@ func catchThrottling(ctx context.Context, machines []*local.Member) (*local.Memb
 	return nil, errors.New("no process was seen to be throttled")
 }
 
+// residentOf returns the anonymous memory of a process, or 0 if it has exited.
+func residentOf(pid int) uint64 {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return 0
+	}
+	status, _ := process.NewStatus() // one that has just exited holds nothing
+	return status.RssAnon
+}
+
+// catchExiting returns a machine whose node it has frozen while a process of version 1 was giving up its memory.
+// The node paces that step by step, but may never stop the process, which can still write.
+func catchExiting(ctx context.Context, cluster *local.Cluster) (*local.Member, error) {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	var s admin.Status
+	said, err := cluster.Run(ctx, "status", "--json")
+	if err := errors.Join(err, json.Unmarshal(said, &s)); err != nil {
+		return nil, err
+	}
+	hosts, most := map[int]*local.Member{}, map[int]uint64{}
+	for _, m := range s.Machines {
+		host := cluster.Machines[slices.IndexFunc(cluster.Machines, func(host *local.Member) bool { return host.Name == m.Name })]
+		for _, p := range m.Processes {
+			if p.Version == 1 {
+				hosts[p.PID] = host
+			}
+		}
+	}
+	for synth.Sleep(ctx, time.Millisecond) == nil {
+		for pid, host := range hosts {
+			if isStopped(pid) {
+				return nil, fmt.Errorf("%s has stopped a process that is leaving", host.Name)
+			}
+			resident := residentOf(pid)
+			if most[pid] = max(most[pid], resident); resident == 0 || resident > most[pid]*2/3 {
+				continue
+			}
+			_ = syscall.Kill(host.PID(), syscall.SIGSTOP) // the trial reports a node that has exited
+			if time.Sleep(5 * time.Millisecond); isStopped(host.PID()) && residentOf(pid) > 0 {
+				return host, nil
+			}
+			_ = syscall.Kill(host.PID(), syscall.SIGCONT)
+		}
+	}
+	return nil, errors.New("no process was seen to give up its memory in steps")
+}
+
 // killNode kills a node but not its processes, which must end within the lease.
 func killNode(ctx context.Context, m *local.Member) error {
 	tree := local.Tree(m.PID())
@@ -82,11 +132,13 @@ func freezeNode(ctx context.Context, m *local.Member) error {
 	return errors.Join(synth.Sleep(ctx, 2*lease.DefaultLength), syscall.Kill(m.PID(), syscall.SIGCONT))
 }
 
-// A node stops and continues a version that starts or exits beside another. Here
-// it is lost between the two signals. The rollout must end all the same.
+// A node stops and continues a version that starts beside another, and lets one that exits free its memory
+// in steps. Here it is lost between the two signals, or between two steps. The rollout must end all the same.
 func TestNodeLostWhileItHasAProcessStopped(t *testing.T) {
 	t.Parallel()
-	for _, step := range []string{admin.Starting, admin.Draining} {
+	for step, catch := range map[string]func(context.Context, *local.Cluster) (*local.Member, error){
+		admin.Starting: catchThrottling, admin.Draining: catchExiting,
+	} {
 		for name, lose := range map[string]func(context.Context, *local.Member) error{"killed": killNode, "frozen": freezeNode} {
 			t.Run(step+"/"+name, func(t *testing.T) {
 				l := newTrial(t, 60, rolloutAt(3, workload.Convertible))
@@ -96,7 +148,7 @@ func TestNodeLostWhileItHasAProcessStopped(t *testing.T) {
 					if err := reach(ctx, in, 2, step); err != nil {
 						return err
 					}
-					m, err := catchThrottling(ctx, in.Cluster.Machines)
+					m, err := catch(ctx, in.Cluster)
 					if err != nil {
 						return err
 					}

@@ -40,6 +40,7 @@ func TestUpgradeUnderLoad(t *testing.T) {
 	command := in("bin", program.Command)
 	must.Pass(t, errors.Join(build.Run(), os.Rename(command, in("upgrade")),
 		os.Rename(in("earlier", program.Command), command), os.Rename(in("earlier", "b1"), in("bin", "b1"))))
+	l.FirstIsEarlier = true
 
 	l.Script = func(ctx context.Context, faults *fault.Injector) error {
 		if err := errors.Join(synth.Sleep(ctx, 3*time.Second), os.Rename(in("upgrade"), command)); err != nil {

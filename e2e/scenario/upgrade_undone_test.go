@@ -9,6 +9,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -25,7 +26,7 @@ func TestUpgradeIsNotUndoneByAnOldSpareOrBySnapshots(t *testing.T) {
 		must.Pass(t, os.CopyFS(m.Dir+".old", os.DirFS(m.Dir)))
 	}
 	r.restartOn(today(), append(shard[:3:3], r.Managers...)...)
-	asker := kv.NewClient(&rpc.Dialer{Credential: must.Have(r.authority().Issue(pki.Store, "test"))(t)}, 1)
+	asker := manage.NewClient(&rpc.Dialer{Credential: must.Have(r.authority().Issue(pki.Store, "test"))(t)}, 1)
 	defer asker.Close()
 	// The first commit that the managers name may be from their log, and the second may be the last in the snapshots.
 	named := map[kv.Mark]bool{}

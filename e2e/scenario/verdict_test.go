@@ -152,6 +152,7 @@ func TestEachKindOfBadBuildIsUndone(t *testing.T) {
 	}{
 		"fails":                 {shipment{fault: "fails"}, "5xx"},
 		"fails half":            {shipment{fault: "fails half"}, "5xx"},
+		"fails soon":            {shipment{fault: "fails soon"}, "5xx"},
 		"panics":                {shipment{fault: "panics"}, "5xx"},
 		"hangs":                 {shipment{fault: "hangs"}, "still waiting"},
 		"hangs, clients go":     {shipment{fault: "hangs", patience: time.Second}, "abandoned"},

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -26,7 +27,7 @@ func TestNoBookingIsHalfDoneWhenCallsFail(t *testing.T) {
 		var customers sync.WaitGroup
 		for range 30 {
 			customers.Go(func() {
-				if book(t, p) == http.StatusOK {
+				if book(t, p, 1) == http.StatusOK {
 					booked.Add(1)
 				}
 			})
@@ -48,10 +49,10 @@ func TestNoBookingIsHalfDoneWhenCallsFail(t *testing.T) {
 }
 
 // book tries under new keys until a booking is not aborted, and returns its status.
-func book(t *testing.T, p *placewelltest.Program) int {
+func book(t *testing.T, p *placewelltest.Program, teu int) int {
 	c := &http.Client{Transport: &client.Transport{}}
 	for {
-		response, err := c.Post(p.URL+"/bookings", "", strings.NewReader(`{"Customer":"ada","Sailings":["lisbon","santos"],"TEU":1}`))
+		response, err := c.Post(p.URL+"/bookings", "", strings.NewReader(fmt.Sprintf(`{"Customer":"ada","Sailings":["lisbon","santos"],"TEU":%d}`, teu)))
 		if err == nil {
 			response.Body.Close()
 			return response.StatusCode
@@ -71,7 +72,7 @@ func TestAHoldExpiresUnlessItsCargoComes(t *testing.T) {
 			t.Fatal(err)
 		}
 		for range 3 {
-			book(t, p)
+			book(t, p, 1)
 		}
 		made, _, err := bookings.Scan(ctx, "", 1)
 		if err != nil {
@@ -90,5 +91,35 @@ func TestAHoldExpiresUnlessItsCargoComes(t *testing.T) {
 				t.Errorf("space, credit and error are %s, want %s", got, want)
 			}
 		}
+		expectSteps(t, p, "[booked expired] [booked expired] [booked gated in]")
+	})
+}
+
+// expectSteps checks what the warehouse has of each booking.
+func expectSteps(t *testing.T, p *placewelltest.Program, want string) {
+	t.Helper()
+	records, _, err := warehouse.Scan(p.Context(), "", 100)
+	var got []string
+	for _, r := range records {
+		got = append(got, fmt.Sprint(r.Value))
+	}
+	if slices.Sort(got); strings.Join(got, " ") != want || err != nil {
+		t.Errorf("the warehouse has %v, want %s: %v", got, want, err)
+	}
+}
+
+func TestABookingThatTheCarrierDeclinesIsRefunded(t *testing.T) {
+	t.Parallel()
+	placewelltest.Run(t, placewelltest.Config{Modules: modules}, func(t *testing.T, p *placewelltest.Program) {
+		ctx := p.Context()
+		if err := errors.Join(space.Give(ctx, "lisbon", 99), space.Give(ctx, "santos", 99), credit.Give(ctx, "ada", 9000)); err != nil {
+			t.Fatal(err)
+		}
+		book(t, p, mostTEU+1)
+		err := p.RunTasks(holdFor / 2)
+		if funds, _, creditErr := credit.Bounds(ctx, "ada"); funds != 9000 || err != nil || creditErr != nil {
+			t.Errorf("the credit is %d: %v, %v", funds, err, creditErr)
+		}
+		expectSteps(t, p, "[booked refunded]")
 	})
 }

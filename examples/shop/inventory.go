@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"net/http"
 
 	"github.com/placewell/placewell"
 	"github.com/placewell/placewell/state"
@@ -31,21 +32,28 @@ var sales = state.NewTable[sale]("sales")
 type sale struct{ Count int }
 
 // Calls for one item go to one replica, which combines their writes. It keeps nothing but
-// its settings, so it can stay open for a quick rollback.
-var inventory = placewell.DefineWith("inventory", openStock, placewell.Resumable(),
+// its settings, so it can stay open for a quick rollback. It has no effect outside its table,
+// so a new version can be tried on copies of its requests.
+var inventory = placewell.DefineWith("inventory", openStock, placewell.Resumable(), placewell.Contained(),
+	placewell.Route("GET /prices/{item}", (*stock).Price),
 	placewell.BindKeyed(Reserve, (*stock).Reserve, func(h Hold) string { return h.Item }))
 
 // stockSettings is the [inventory] table of placewell.toml.
 type stockSettings struct {
 	PerItem int `toml:"per_item"`
+	Cents   int `toml:"cents"`
 }
 
-func (s *stockSettings) Defaults() { s.PerItem = 10 }
+func (s *stockSettings) Defaults() { s.PerItem, s.Cents = 10, 450 }
 
-type stock struct{ perItem int }
+type stock struct{ perItem, cents int }
 
 func openStock(_ context.Context, settings stockSettings) (*stock, error) {
-	return &stock{settings.PerItem}, nil
+	return &stock{settings.PerItem, settings.Cents}, nil
+}
+
+func (s *stock) Price(w http.ResponseWriter, _ *http.Request) {
+	fmt.Fprintf(w, "{\"cents\": %d}\n", s.cents)
 }
 
 func (s *stock) Reserve(ctx context.Context, hold Hold) (int, error) {

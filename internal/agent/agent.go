@@ -116,6 +116,8 @@ type Agent struct {
 	stopping context.Context
 	stop     context.CancelFunc
 	overdue  overdueWork
+	// leftByCopy is nil unless a goroutine that a copy left behind has been refused.
+	leftByCopy atomic.Pointer[control.Sickness]
 
 	mu                sync.Mutex
 	assignments       map[assignment]*assignmentState

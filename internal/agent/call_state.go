@@ -113,9 +113,9 @@ func (c *callState) begin(ctx context.Context, m *decl.Method) (err error) {
 	if !clock.Before(a.lease.end()) && !a.lease.valid() {
 		return errNoLease
 	}
-	if beat := s.request.heartbeat; beat != nil { // It is background work, whose context a module may have kept.
+	if beat := s.request.heartbeat; beat != nil || !s.request.owner.IsCurrent() { // A module may have kept the context.
 		beat.noteActive()
-		if err := refuseCopy(ctx); err != nil {
+		if err := s.request.refuseCopy(ctx); err != nil {
 			return err
 		}
 	}

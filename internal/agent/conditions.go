@@ -32,6 +32,8 @@ func (c conditions) describe(s *watched, full bool) {
 		c.add(s.notice("calls_stalled", "%s have stopped finishing, and too few other replicas do better to take them"))
 	case s.Failing():
 		c.add(s.notice("calls_failing", "%s all fail here and not elsewhere, so other replicas take them"))
+	case s.Room() > 0:
+		c.add(s.notice("calls_slow", "%s take far longer here than elsewhere, so other replicas take most of them"))
 	}
 	switch {
 	case full:

@@ -47,6 +47,11 @@ func (s *leasedStore) isExclusive() bool {
 // MayDefer implements kv.Deferrer. Another process may send a deferred write, so it could land after an exclusiveTerm.
 func (s *leasedStore) MayDefer() bool { return !s.isExclusive() && kv.MayDefer(s.Store) }
 
+// Reserve implements kv.Admitter.
+func (s *leasedStore) Reserve(slot int, p kv.Priority, limit time.Duration) (time.Duration, bool) {
+	return kv.Reserve(s.Store, slot, p, limit)
+}
+
 // exclusiveTerm is the kv.ExclusiveLease of a process that has a module's only replica.
 type exclusiveTerm struct{ *leaseTerm }
 

@@ -53,7 +53,7 @@ func (a *Agent) open(ctx context.Context, module int, replica *host.Replica) err
 	life := newReplicaLife(ctx, replica, program.Description.Modules[module].MaxReplicas > 0)
 	defer life.opened.Store(true)
 	f := a.unleased(life, a.opensFor(module), module)
-	life.done = f.Done()
+	life.done, f.scope.metadata = f.Done(), a.readOnlyIfContained(module)
 	err := f.guard("its open function", func() error {
 		config, err := a.config.Settings.For(module)
 		if err == nil {
@@ -215,7 +215,11 @@ func (t *backgroundRun) work(ctx context.Context, holder uint64) error {
 	a.workload.count.Add(1)
 	defer a.workload.count.Add(-1)
 	own := a.outside(ctx, t.e, t.module)
-	own.scope.metadata = heldBy(holder)
+	if t.Job != "" {
+		own.scope.metadata = heldBy(holder)
+	} else if !t.Tasks {
+		own.scope.metadata = a.readOnlyIfContained(t.module)
+	}
 	defer own.scope.end()
 	defer own.scope.request.finish()
 	err := t.runWatched(own)

@@ -12,7 +12,7 @@ import (
 )
 
 // opReport asks another replica for its stall.Report. The request is the subject's method + 1
-// and route, and the reply is the flags, the patience and the rate's bits. As for opCall, both ends are one build.
+// and route, and the reply is the report's fields in order. As for opCall, both ends are one build.
 const opReport = 17
 
 // reportTimeout is long, since a process whose calls spin is slow to read an answer.
@@ -41,7 +41,8 @@ func (w *Watchdog) Serve(ctx context.Context, op uint16, request, reply []byte) 
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	report := w.subject(subject, module).Report()
-	return field.AppendUints(reply, field.Flags(report.Blocked, report.Working, report.Failing, report.Waiting), uint64(report.Patience), math.Float64bits(report.FailureRate)), nil
+	reply = field.AppendUints(reply, field.Flags(report.Blocked, report.Working, report.Failing, report.Waiting), uint64(report.Patience))
+	return field.AppendUints(reply, math.Float64bits(report.FailureRate), uint64(report.CallTime), math.Float64bits(report.Running)), nil
 }
 
 // ask tells a subject's detector what other replicas say.
@@ -64,6 +65,7 @@ func (w *Watchdog) ask(ctx context.Context, subject stall.Subject, s *watched) {
 		in.Flags(&report.Blocked, &report.Working, &report.Failing, &report.Waiting)
 		report.Patience = time.Duration(in.Int(math.MaxInt))
 		report.FailureRate = math.Float64frombits(in.Uint())
+		report.CallTime, report.Running = time.Duration(in.Int(math.MaxInt)), math.Float64frombits(in.Uint())
 		if in.End() == nil {
 			reports = append(reports, report)
 		}

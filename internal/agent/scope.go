@@ -14,6 +14,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/txn"
 	"github.com/placewell/placewell/internal/base/lifetime"
 	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 // request is what all of one request's work in this process shares.
@@ -243,6 +244,8 @@ func (f *frame) Value(key any) any {
 		return f.scope.txn
 	case outcome.WitnessKey:
 		return f.scope.request
+	case kv.PriorityKey:
+		return f.priority().Value()
 	}
 	if r := f.scope.request; r.handler == f {
 		if value := r.exchange.Value(key); value != nil {

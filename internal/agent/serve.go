@@ -126,7 +126,9 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte, undo *scra
 		result = served.scope.timed.AppendTo(result)
 	}
 	result = binary.LittleEndian.AppendUint64(result, uint64(a.instants.Instant()))
-	return append(result, flags), nil
+	result = append(result, flags)
+	rpc.RecycleReply(ctx, reply, result)
+	return result, nil
 }
 
 // locate makes an error that leaves the process name its machine, if the program
@@ -159,12 +161,26 @@ type ending struct {
 	ranAway bool
 }
 
+// mustTake reports whether a call runs in spite of a refusal that is only advice.
+func mustTake(ctx context.Context, edge *traffic.Edge) bool {
+	switch room := int(edge.To.Room.Load()); {
+	case room == 0:
+		return false
+	case edge.UnderWay() < room:
+		return true
+	case rpc.Declinable(ctx):
+		return false
+	}
+	edge.To.Insisted.Store(true)
+	return true
+}
+
 // admit runs work that enters the process along edge, or else returns a refusal.
 func (a *Agent) admit(ctx context.Context, e *versionState, edge *traffic.Edge, depth int, what string, work func(*frame, *host.Replica) error) (end ending, _ error) {
 	if !a.lease.valid() {
 		return ending{}, errNoLease
 	}
-	if refusal := edge.To.Refusal.Load(); refusal != nil && !edge.To.Probe.Swap(false) {
+	if refusal := edge.To.Refusal.Load(); refusal != nil && !mustTake(ctx, edge) && !edge.To.Probe.Swap(false) {
 		return ending{}, *refusal
 	}
 	replica := a.host.Replica(edge.To.Module)

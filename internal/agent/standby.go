@@ -130,6 +130,9 @@ func (a *Agent) gate(ctx context.Context, write bool) error {
 	if !write {
 		return nil
 	}
+	if module := Metadata(ctx, readOnlyKey); module != "" {
+		return errReadOnly(module)
+	}
 	switch e, left := a.writerOf(ctx); {
 	case left:
 		return outcome.Refused("version %d has been replaced, and may not write shared data", e.version)

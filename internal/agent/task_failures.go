@@ -1,10 +1,12 @@
 package agent
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"time"
 
+	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/store/queue"
 )
@@ -16,7 +18,7 @@ const (
 )
 
 // taskFailures tells the operator and the judge that one kind of task does nothing but fail on this replica.
-// A retry that fails is not counted, since a few tasks that can never succeed say nothing of the build.
+// A retry that fails is not counted, since a few tasks that can never succeed say nothing of the build. Nor is a task that was cancelled.
 type taskFailures struct {
 	board   *notice.Board
 	subject notice.Subject
@@ -33,7 +35,7 @@ func (f *taskFailures) note(t *queue.Task, err error) {
 	switch {
 	case err == nil:
 		f.inARow = 0
-	case t.Attempts == 0:
+	case t.Attempts == 0 && !errors.Is(err, table.ErrClaimLost):
 		f.inARow++
 		if f.inARow >= failuresInARow && time.Since(f.reported) >= reportFailuresEvery {
 			f.reported = time.Now()

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/placewell/placewell/internal/agent/decl"
+	"github.com/placewell/placewell/internal/agent/goroutine"
 	"github.com/placewell/placewell/internal/agent/host"
 	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/agent/task"
@@ -49,7 +50,7 @@ func RunTasks(ctx context.Context, kind *task.Kind, method *decl.Method) {
 		Skipped: func(text string) {
 			a.notices.Record(notice.Subject{Kind: "schedule_skipped", Module: a.moduleName(m.module), Job: kind.Name}, text)
 		},
-		Admit: a.config.Admit, Places: a.runners.placesOf(kind),
+		Admit: a.config.Admit, Places: a.runners.placesOf(kind), Watch: &a.runners.watch,
 		Attempt: func(ctx context.Context, t *queue.Task) (bool, error) {
 			started, err := a.attemptTask(ctx, e, m, kind, t)
 			if started {
@@ -90,6 +91,7 @@ type taskRunners struct {
 	ended    sleep.Bell
 	// places maps each *task.Kind to the Places that its runners share.
 	places sync.Map
+	watch  task.Watch
 }
 
 func (r *taskRunners) placesOf(kind *task.Kind) chan struct{} {
@@ -143,6 +145,7 @@ func (a *Agent) attemptTask(ctx context.Context, e *versionState, m *method, kin
 	// The function has a goroutine to itself, since it may call runtime.Goexit.
 	end, done := ending{err: errExited}, make(chan error)
 	go func() {
+		goroutine.GrowStack[goroutine.ForFunction]()
 		var refusal error
 		defer func() { done <- refusal }()
 		end, refusal = a.admit(ctx, e, a.graph.Route(control.NoRoute).Entry(m.index), 0, m.name, work)

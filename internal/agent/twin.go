@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"sync/atomic"
-	"time"
 
 	"github.com/placewell/placewell/internal/agent/decl"
 	"github.com/placewell/placewell/internal/agent/goroutine"
@@ -90,9 +88,10 @@ func (a *Agent) serveCopy(ctx context.Context, op uint16, request, reply []byte)
 	twin, end := a.newTwin(store)
 	defer end()
 	defer goroutine.CurrentLabels().Restore()
-	mark := &copyMark{store: store}
+	mark := &copyMark{process: a, handler: goroutine.Current()}
+	mark.store.Store(store)
 	worksForCopy.Set(context.Background(), mark)
-	defer mark.end()
+	defer mark.store.Store(nil)
 	defer func() {
 		if !a.lease.valid() {
 			store.Stop(ctx, scratch.Fault)
@@ -157,6 +156,8 @@ type twinRouter struct {
 }
 
 func (r twinRouter) Do(ctx context.Context, target route.Target, send func(rpc.Coalescing, bool) error) error {
+	defer goroutine.CurrentLabels().Restore()
+	worksForCopy.Clear() // The router may start goroutines, which then work for every request.
 	err := r.Router.Do(ctx, target, send)
 	switch {
 	case errors.Is(err, outcome.ErrRefused):
@@ -165,41 +166,4 @@ func (r twinRouter) Do(ctx context.Context, target route.Target, send func(rpc.C
 		r.store.Stop(ctx, scratch.Lost)
 	}
 	return err
-}
-
-// A module may have kept a context of the process's own agent, as that of its open function. So a copy's
-// goroutines are marked, and may not use one. The mark runs out, since a copy may have started a worker for all requests.
-
-const markOutlasts = 5 * time.Second
-
-var worksForCopy = goroutine.NewInherited[*copyMark]("placewell_copy")
-
-// KeptContext stops a copy that uses another context than it was given.
-const KeptContext scratch.Cause = "it writes or calls with a context that its module has kept"
-
-// errKeptContext is no refusal, since another try must not follow.
-var errKeptContext = errors.New("a copy of a request may write and call only with the context that it was given")
-
-type copyMark struct {
-	logged atomic.Bool
-	store  *scratch.Client
-	ended  atomic.Pointer[time.Time]
-}
-
-func (m *copyMark) end() { m.ended.Store(new(time.Now())) }
-
-// refuseCopy returns an error if the calling goroutine works for a copy.
-func refuseCopy(ctx context.Context) error {
-	mark := worksForCopy.Get()
-	if mark == nil {
-		return nil
-	}
-	if ended := (*mark).ended.Load(); ended != nil && time.Since(*ended) > markOutlasts {
-		return nil
-	}
-	(*mark).store.Stop(ctx, KeptContext)
-	if !(*mark).logged.Swap(true) { // The copy may have ended, and been tallied.
-		Logger(ctx).Error("the module's declaration as Contained is false", "error", errKeptContext)
-	}
-	return errKeptContext
 }

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -64,9 +65,9 @@ type watched struct {
 	// spunTicks counts the ticks in a row that found its calls spinning.
 	spunTicks int
 	// heldUp is how long its leaked calls have kept its module from closing.
-	heldUp                 time.Duration
-	stalled, failing, full error
-	diverting, asking      bool
+	heldUp                       time.Duration
+	stalled, failing, slow, full error
+	diverting, asking            bool
 }
 
 // NewWatchdog returns the agent's watchdog, which does nothing until Run. There may be only one.
@@ -127,7 +128,7 @@ func (w *Watchdog) tick(ctx context.Context, elapsed time.Duration) {
 	}
 	w.agent.addSilentJobs(conditions, elapsed)
 	w.show(conditions)
-	w.setSick(sick)
+	w.setSick(cmp.Or(sick, w.agent.leftByCopy.Load()))
 }
 
 func (w *Watchdog) runsAnOnlyCopy() bool {
@@ -159,6 +160,7 @@ func (w *Watchdog) subject(subject stall.Subject, module int) *watched {
 	}
 	s.stalled = w.agent.locate(outcome.Refused("%s have stalled in this process", s.name))
 	s.failing = w.agent.locate(outcome.Refused("%s all fail in this process", s.name))
+	s.slow = w.agent.locate(outcome.Refused("%s are far slower in this process than in others", s.name))
 	s.full = w.agent.locate(outcome.Refused("too many %s have not returned in this process", s.name))
 	w.subjects[subject] = s
 	return s
@@ -174,6 +176,7 @@ func (w *Watchdog) refuse(s *watched, nodes []stall.Node) (full bool) {
 	shedding := w.shedsSpinning(s)
 	for _, node := range nodes {
 		var refusal *error
+		var room int32
 		switch {
 		case node.Full:
 			refusal, full = &s.full, true
@@ -181,6 +184,11 @@ func (w *Watchdog) refuse(s *watched, nodes []stall.Node) (full bool) {
 			refusal = &s.stalled
 		case s.Failing():
 			refusal = &s.failing
+		case s.Room() > 0:
+			refusal, room = &s.slow, int32(s.Room())
+		}
+		if node.Room.Load() != room {
+			node.Room.Store(room)
 		}
 		if s.Probing() && refusal != nil && refusal != &s.stalled {
 			node.Probe.Store(true)

@@ -10,8 +10,8 @@ import (
 const (
 	// tickEvery is how often the gate is given the time while it is watchful.
 	tickEvery = 5 * time.Millisecond
-	// The cores are saturated if they have been idle for under mostIdle of about the last meanOf readings, each of at least coresSpan.
-	mostIdle, meanOf, coresSpan = 0.2, 8, 30 * time.Millisecond
+	// The cores' load is the mean of about the last meanOf readings, each of at least coresSpan and of leastTicks for each core.
+	meanOf, coresSpan, leastTicks = 8, 30 * time.Millisecond, 4
 )
 
 // NoteHandshake is told how much longer than usual a new connection took to open.
@@ -57,36 +57,38 @@ func (g *Gateway) startTicks(now clock.Time) {
 // tickGate runs for as long as the gate is watchful. Otherwise the gate costs a gateway nothing.
 func (g *Gateway) tickGate() {
 	ticks, readAt := g.readCores(), time.Now()
-	idle, readings := 1.0, 0.0
+	load, idle, readings := overload.Unread, 0.0, 0.0
 	for {
-		watchful, late := g.tick(idle < mostIdle)
+		watchful, late := g.tick(load)
 		if !watchful {
 			return
 		}
-		if late && idle >= mostIdle { // A storm cannot wait for the mean to follow.
+		if late && load == overload.Ample { // A storm cannot wait for the mean to follow.
 			readings = 0
 		}
 		if time.Sleep(tickEvery); time.Since(readAt) < coresSpan {
 			continue
 		}
-		next := g.readCores()
-		if readAt = time.Now(); next.All != ticks.All {
+		if next := g.readCores(); next.All == 0 || next.All-ticks.All >= uint64(leastTicks*next.Cores) {
 			readings++
 			idle += (next.IdleSince(ticks) - idle) / min(readings, meanOf)
-			ticks = next
+			ticks, readAt, load = next, time.Now(), overload.LoadAt(idle)
 		}
 	}
 }
 
-func (g *Gateway) tick(saturated bool) (watchful, late bool) {
+func (g *Gateway) tick(load overload.Load) (watchful, late bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := g.config.Now()
-	g.gate.Tick(now, time.Now(), saturated)
+	g.gate.Tick(now, time.Now(), load)
 	// A proxy would take a gateway that ignores its connections for dead, and add its load to the others'.
 	if len(g.config.Proxies) == 0 {
 		g.config.Throttle(1 - g.gate.Answers())
+		g.gate.NoteIgnored(g.config.Ignored())
 	}
-	g.ticking = g.gate.Watchful(now)
+	if g.ticking = g.gate.Watchful(now); !g.ticking {
+		g.gate.Tick(now, time.Now(), overload.Unread) // No later reading will come.
+	}
 	return g.ticking, g.gate.HandshakesLate(now)
 }

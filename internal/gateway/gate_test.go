@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -45,7 +44,7 @@ func TestLateHandshakesRefuseRequestsAndThrottleConnections(t *testing.T) {
 		proxies            Proxies
 		refused, throttled bool
 	}{
-		"a machine that is behind":     {30 * time.Millisecond, 0, nil, true, false},
+		"a machine that is behind":     {30 * time.Millisecond, 0, nil, true, true},
 		"one that is far behind":       {300 * time.Millisecond, 0, nil, true, true},
 		"the same behind a proxy":      {300 * time.Millisecond, 0, make(Proxies, 1), true, false},
 		"a network that has slowed":    {300 * time.Millisecond, 4, nil, false, false},
@@ -207,13 +206,8 @@ func TestASlowNetworkAfterAFloodKeepsNobodyFromAnIdleMachine(t *testing.T) {
 			}
 		}
 		idleEach.Store(8)
-		var slow error
 		if r.shakeHands(time.Second, 300*time.Millisecond); throttled.Load() {
-			slow = errors.New("it throttles after the cores have been idle for a second")
-		}
-		knownbug.Expect(t, "a-flooded-port-opens-slowly", slow)
-		if r.shakeHands(3*time.Second, 300*time.Millisecond); throttled.Load() {
-			t.Error("it throttles after the cores have been idle for 4 s")
+			t.Error("it throttles after the cores have been idle for a second")
 		}
 		time.Sleep(time.Minute)
 	})

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/placewell/placewell/internal/gateway/ledger"
+	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/header"
 )
 
@@ -18,6 +19,8 @@ type identity struct {
 	// caller is set if a header that the program trusts names one. No credentials are compared then.
 	caller string
 	sum    ledger.BodySum
+	// bareKey is the key's record if callers are not told apart, and otherwise its binding. CallerKey is then the record.
+	bareKey, callerKey kv.Key
 	// formType stands for the Content-Type if sum is that of a form.
 	formType string
 	// withValidators is set for a 304, which suits only the validators that it answered.
@@ -33,7 +36,10 @@ var errManyCallers = rejection(http.StatusBadRequest, "the header that names the
 // identify reports false if the request names more than one caller.
 func (q *request) identify() (id identity, ok bool) {
 	name := q.version.headers.caller
-	id = identity{request: q, caller: q.header.Joined(name)}
+	id = identity{request: q, caller: q.header.Joined(name), bareKey: ledger.Key("", q.key)}
+	if name != "" {
+		id.callerKey = ledger.CallerKey(id.caller, q.key)
+	}
 	if id.sum, id.formType = sumOfForm(q.header.Joined("Content-Type"), q.bodyRead()); id.formType == "" {
 		id.sum = ledger.SumOf(q.bodyRead())
 	}

@@ -71,6 +71,7 @@ func unquote(text string) (string, error) {
 // so that a slow client holds neither a version nor a key.
 func (q *request) takeIn() (problem notice, ok bool) {
 	q.dropsTrailers = q.header.Values(dropsTrailersHeader) != nil
+	q.throttled = throttledAs(q.header.Values(surplusHeader))
 	q.header = withoutH2C(withoutOwnHeaders(q.header))
 	dropOwnHeaders(q.r.Trailer)
 	var err error

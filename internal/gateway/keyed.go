@@ -55,10 +55,9 @@ func (q *request) serveUnrouted() {
 
 // serveKeyed goes on if the client leaves, so that its retry finds the answer.
 func (q *request) serveKeyed() {
-	began := q.now()
-	q.startLife(began, q.match.entry.Timeout)
+	q.startLife(q.now(), q.match.entry.Timeout)
 	defer q.endLife()
-	for ; !q.tryKeyed(began); began = q.now() {
+	for !q.tryKeyed() {
 		if err := q.awaitReplica(); err != nil {
 			q.deliver(&q.reply.Answer, err)
 			return
@@ -79,13 +78,19 @@ func (q *request) awaitReplica() error {
 
 // tryKeyed answers the request, unless it is atomic and its module is moving. The claim has then begun a
 // transaction, whose time would run out, and so is given up again.
-func (q *request) tryKeyed(began time.Time) (answered bool) {
+func (q *request) tryKeyed() (answered bool) {
 	book, timeout := q.gateway.ledger, q.match.entry.Timeout
 	id, ok := q.identify()
 	if !ok {
 		q.tell(errManyCallers)
 		return true
 	}
+	// One shard's queue is not the route's, so this wait is no measurement.
+	if err := id.admit(&q.life); err != nil {
+		q.fail(errOverloaded, err)
+		return true
+	}
+	began := q.now()
 	found, err := id.locate(&q.life, timeout)
 	claiming := time.Since(began)
 	if err != nil {

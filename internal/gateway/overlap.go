@@ -21,7 +21,11 @@ import (
 const mostCredit, refusedCost = 256, 8
 
 // overlapCredit is that credit. A lost update changes it only a little.
-type overlapCredit struct{ debt atomic.Int32 }
+type overlapCredit struct {
+	debt atomic.Int32
+	// lastLate is when a try last cost mostCredit.
+	lastLate atomic.Pointer[time.Time]
+}
 
 // earn counts a keyed request, and reports whether it may be tried.
 func (c *overlapCredit) earn() bool {
@@ -32,10 +36,15 @@ func (c *overlapCredit) earn() bool {
 	return debt <= mostCredit
 }
 
-// spend counts a try that has failed after so long.
+// spend counts a try that has failed after so long. Late ones that were under way together count once,
+// since they share a cause, such as a change of leader, which may be over.
 func (c *overlapCredit) spend(took time.Duration) {
-	cost := int32(refusedCost)
+	cost, now := int32(refusedCost), time.Now()
 	if took >= kv.ReceiptTimeout {
+		if last := c.lastLate.Load(); last != nil && now.Sub(*last) < took {
+			return
+		}
+		c.lastLate.Store(&now)
 		cost = mostCredit
 	}
 	c.debt.Store(min(c.debt.Load()+cost, 2*mostCredit))
@@ -150,7 +159,7 @@ func (q *request) awaitPosted(began time.Time) bool {
 	if q.reply.Overlapped.Posted == 0 {
 		return false
 	}
-	stored := q.gateway.ledger.AwaitAnswer(q.attempt, q.reply.Overlapped.Posted)
+	stored := q.gateway.ledger.AwaitAnswer(q.attempt, q.reply.Overlapped.Posted, q.reply.Decision, began)
 	if !stored {
 		q.gateway.overlapCredit.spend(time.Since(began))
 	}

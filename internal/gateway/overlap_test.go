@@ -12,9 +12,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/internal/transport/relay"
 )
 
@@ -45,6 +47,11 @@ type postingStore struct {
 
 func (s *postingStore) Leader(kv.Key) (kv.Leader, bool) { return 1, true }
 func (s *postingStore) Inbox() *kv.Inbox                { return s.inboxes[s.name] }
+
+func (s *postingStore) Await(_ context.Context, tag uint64, _ kv.Key, _ time.Time) uint64 {
+	revision, _ := s.Inbox().Await(tag)
+	return revision
+}
 
 func (s *postingStore) Post(w kv.Write, _ kv.Leader, p kv.Posting) bool {
 	s.posts.Add(1)
@@ -213,9 +220,9 @@ type stalledStore struct {
 	stall time.Duration
 }
 
-func (s stalledStore) Inbox() *kv.Inbox {
+func (s stalledStore) Await(ctx context.Context, tag uint64, key kv.Key, since time.Time) uint64 {
 	time.Sleep(s.stall)
-	return s.postingStore.Inbox()
+	return s.postingStore.Await(ctx, tag, key, since)
 }
 
 func TestARepeatThatTimesOutAtItsProcessGetsTheStoredAnswer(t *testing.T) {
@@ -225,6 +232,38 @@ func TestARepeatThatTimesOutAtItsProcessGetsTheStoredAnswer(t *testing.T) {
 		r.versions[1].entries[1].Timeout = timeout
 		r.mustBook("k", "booked")
 		r.ofGateway.fate, r.processStore = postLost, stalledStore{r.ofProcess, 2 * timeout}
+		r.mustBook("k", "booked")
+		r.expectRuns(1)
+	})
+}
+
+// cutOffStore is a store that its gateway cannot reach.
+type cutOffStore struct{ kv.Store }
+
+func (cutOffStore) Get(context.Context, kv.Key) (kv.Record, error) {
+	return kv.Record{}, outcome.Refused("cut off")
+}
+
+func (cutOffStore) Swap(context.Context, kv.Write) (kv.Record, bool, error) {
+	return kv.Record{}, false, outcome.Refused("cut off")
+}
+
+// The gateway hears from neither its process nor the store, so it cannot tell a repeat from a first attempt that has run.
+func TestARepeatAtAGatewayThatIsCutOffIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout = 4 * kv.ReceiptTimeout
+		r := newOverlapRig(t, booked)
+		r.versions[1].entries[1].Timeout = timeout
+		r.mustBook("k", "booked")
+		r.ofGateway.fate, r.processStore = postLost, stalledStore{r.ofProcess, 2 * timeout}
+		r.ofGateway.flakyStore = &flakyStore{Store: cutOffStore{r.store}}
+		r.expect(r.post("/only", "cargo", keyHeader, "k", "Retry-Attempt", "1"), http.StatusServiceUnavailable, "refused")
+		var wrong error
+		if got := r.book("k").Header().Get(OutcomeHeader); got != "refused" {
+			wrong = fmt.Errorf("a key that was done is told %s", got)
+		}
+		knownbug.Expect(t, "retry-is-unknown-after-done", wrong)
+		r.ofGateway.flakyStore = r.store
 		r.mustBook("k", "booked")
 		r.expectRuns(1)
 	})
@@ -323,5 +362,22 @@ func TestASlowStoreRefusesARequestWhoseBindingTookMostOfItsTime(t *testing.T) {
 		slow.Store(false)
 		r.expectRuns(0)
 		r.mustBook("k", "booked")
+	})
+}
+
+func TestOneChangeOfLeaderDoesNotEndOverlapping(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var credit overlapCredit
+		for range 10 {
+			time.Sleep(time.Millisecond)
+			credit.spend(2 * kv.ReceiptTimeout)
+		}
+		if !credit.earn() {
+			t.Error("tries that failed together have used up the credit")
+		}
+		time.Sleep(3 * kv.ReceiptTimeout)
+		if credit.spend(2 * kv.ReceiptTimeout); credit.earn() {
+			t.Error("a later try that failed too has left credit")
+		}
 	})
 }

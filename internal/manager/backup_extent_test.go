@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/cluster/notice"
-	"github.com/placewell/placewell/internal/store/archive"
+	"github.com/placewell/placewell/internal/store/backup/archive"
 )
 
 func (b *backedUp) noticesLoss() bool {

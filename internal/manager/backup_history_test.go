@@ -5,15 +5,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/placewell/placewell/internal/store/archive"
-	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/backup/archive"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 func TestAContestedBackupIsAProblemAndGoesOnUnpruned(t *testing.T) {
 	simulateBackup(t, func(b *backedUp) {
 		first := b.startBackup(time.Minute)
 		own := must(b.BackupHistory(b.Context()))(b.T)
-		rehearsal := kv.BackupHistory{Chains: []string{"another"}, Former: []kv.FormerChain{{Name: own.Chains[0]}}}
+		rehearsal := manage.BackupHistory{Chains: []string{"another"}, Former: []manage.FormerChain{{Name: own.Chains[0]}}}
 		b.ok(b.archive.Note(b.Context(), rehearsal))
 		b.eventually("status shows the contest", func() bool { return strings.Contains(b.status().Store.Backup.Problem, "another history") })
 		time.Sleep(2 * time.Minute)
@@ -44,7 +44,7 @@ func TestManagersThatAreRestoredTwiceDoNotPruneAStoppedBackup(t *testing.T) {
 	simulateBackup(t, func(b *backedUp) {
 		b.startBackup(briefRetention)
 		goBack := b.saveManagers()
-		b.ok(b.PlanBackup(b.Context(), kv.BackupPlan{}))
+		b.ok(b.PlanBackup(b.Context(), manage.BackupPlan{}))
 		b.wantShipping(false)
 		at := b.catalog().Latest()
 		b.stopStore()

@@ -11,8 +11,9 @@ import (
 
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/manager/admin"
-	"github.com/placewell/placewell/internal/store/archive"
+	"github.com/placewell/placewell/internal/store/backup/archive"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -21,7 +22,7 @@ import (
 // backedUp is a cluster with a target for a continuous backup.
 type backedUp struct {
 	*cluster
-	target  kv.BackupTarget
+	target  manage.BackupTarget
 	archive *archive.Archive
 	// address is the server of its first shard, and stopStore ends that.
 	address   string
@@ -30,7 +31,7 @@ type backedUp struct {
 
 func simulateBackup(t *testing.T, test func(*backedUp)) {
 	simulate(t, func(t *testing.T) {
-		b := &backedUp{cluster: startCluster(t, 1, 0, shortLease), target: kv.BackupTarget{Location: t.TempDir()}}
+		b := &backedUp{cluster: startCluster(t, 1, 0, shortLease), target: manage.BackupTarget{Location: t.TempDir()}}
 		b.address, b.stopStore = b.addStore()
 		b.archive = must(archive.Open(b.target))(t)
 		b.ok(b.claim())
@@ -44,7 +45,7 @@ func (b *backedUp) claim() error {
 
 // startBackup returns an instant that the backup restores.
 func (b *backedUp) startBackup(retention time.Duration) kv.Instant {
-	b.ok(b.PlanBackup(b.Context(), kv.BackupPlan{Target: b.target, Retention: retention}))
+	b.ok(b.PlanBackup(b.Context(), manage.BackupPlan{Target: b.target, Retention: retention}))
 	b.eventually("the backup is whole", func() bool { return !b.status().Store.Backup.Copying })
 	at := b.catalog().Latest()
 	b.equal(at != 0, true)
@@ -121,7 +122,7 @@ func TestManagersFromBeforeAStopDoNotResumeTheBackup(t *testing.T) {
 	simulateBackup(t, func(b *backedUp) {
 		b.startBackup(time.Hour)
 		goBack := b.saveManagers()
-		b.ok(b.PlanBackup(b.Context(), kv.BackupPlan{}))
+		b.ok(b.PlanBackup(b.Context(), manage.BackupPlan{}))
 		b.wantShipping(false)
 		goBack(false)
 		b.wantShipping(false)
@@ -204,9 +205,9 @@ func TestADefaultRetentionShortensNone(t *testing.T) {
 	simulateBackup(t, func(b *backedUp) {
 		b.startBackup(1000 * time.Hour)
 		for range 2 {
-			b.ok(b.PlanBackup(b.Context(), kv.BackupPlan{Target: b.target, Retention: time.Hour, AtLeastAsBefore: true}))
+			b.ok(b.PlanBackup(b.Context(), manage.BackupPlan{Target: b.target, Retention: time.Hour, AtLeastAsBefore: true}))
 			b.equal(b.status().Store.Backup.Retention, "1000h0m0s")
-			b.ok(b.PlanBackup(b.Context(), kv.BackupPlan{}))
+			b.ok(b.PlanBackup(b.Context(), manage.BackupPlan{}))
 		}
 	})
 }

@@ -95,6 +95,12 @@ func (r *leaderState) accept(ctx context.Context, request rollout.Request, d adm
 		return admin.Rollout{}, err
 	}
 	request.Note.Settings = r.changedSettings(request, &d.Release)
+	if next := r.state().DropLate(request, d.Since, time.Now()); next != nil {
+		if err := r.advance(next, nil); err != nil {
+			return admin.Rollout{}, err
+		}
+		return r.describe(next.Last)
+	}
 	return r.submit(request, d.Release)
 }
 

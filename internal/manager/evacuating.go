@@ -23,7 +23,7 @@ func (d *dispatcher) evacuate(serving control.Version, snapshot fleet.Snapshot) 
 		if v := d.versions[serving]; serving != 0 && n.Up && !n.Leaving && !n.Shunned {
 			machines = append(machines, evacuation.Machine{
 				Name: n.Machine.Name, Zone: n.Machine.Zone, Cores: n.Machine.Cores, CPU: min(n.CPU, 1),
-				Loss: n.RecentLoss(), Ready: v != nil && v.readyOn(n), Overloaded: n.Overloaded,
+				Loss: n.RecentLoss(), Rare: n.RareLoss(), Ready: v != nil && v.readyOn(n), Overloaded: n.Overloaded,
 				Drained: controls.Drains(n.Machine.Name, n.Machine.Zone),
 			})
 		}

@@ -6,16 +6,17 @@ import (
 	"testing"
 	"time"
 
-	"github.com/placewell/placewell/internal/store/archive"
+	"github.com/placewell/placewell/internal/store/backup/archive"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 // startBackup returns a check that the store can, in the end, be restored to every instant since a time.
 func (c *cluster) startBackup() (wantAllSince func(time.Time)) {
-	target := kv.BackupTarget{Location: c.TempDir()}
+	target := manage.BackupTarget{Location: c.TempDir()}
 	backup := must(archive.Open(target))(c.T)
 	c.ok(backup.Claim(c.Context(), archive.Owner{Cluster: c.Dialer.Credential.Cluster(), Store: c.storeClient().Map().Store()}))
-	c.ok(c.PlanBackup(c.Context(), kv.BackupPlan{Target: target, Retention: time.Hour}))
+	c.ok(c.PlanBackup(c.Context(), manage.BackupPlan{Target: target, Retention: time.Hour}))
 	var catalog archive.Catalog
 	awaitShipped := func() time.Time {
 		now := time.Now()

@@ -21,7 +21,9 @@ func (r *leaderState) listGateways(context.Context, struct{}) (*admin.Gateways, 
 // publishGateways works out what load balancers are told of the serving version's plan.
 func (d *dispatcher) publishGateways(v *dispatch, nodes []fleet.Node) {
 	program, plan := &v.common.Release.Program, v.plan
-	gateways := &admin.Gateways{Owners: map[string]map[string]float32{}}
+	gateways := &admin.Gateways{
+		CallerHeader: program.CallerHeader, CredentialHeaders: program.CredentialHeaders, Owners: map[string]map[string]float32{},
+	}
 	for i, r := range program.Routes {
 		key := admin.RouteKey{Param: r.KeyParam}
 		// The processes of an older build have no buckets of keys, so a proxy cannot find their owners.
@@ -34,13 +36,15 @@ func (d *dispatcher) publishGateways(v *dispatch, nodes []fleet.Node) {
 		gateways.Routes, gateways.Keys = append(gateways.Routes, r.Pattern), append(gateways.Keys, key)
 	}
 	for _, n := range nodes {
-		g := admin.Gateway{Machine: n.Machine.Name, URL: n.Machine.Gateway, Weights: make([]float32, len(program.Routes))}
+		g := admin.Gateway{
+			Machine: n.Machine.Name, URL: n.Machine.Gateway, Zone: n.Machine.Zone, Incarnation: n.Machine.Incarnation,
+			Weights: make([]float32, len(program.Routes)),
+		}
 		if slots := plan.Slots[g.Machine]; n.Up && len(slots) > 0 && slots[0].Shape != control.NoShape {
 			copy(g.Weights, plan.Routes.Shapes[slots[0].Shape].Intake)
 		}
-		_, shed := d.balancer.Weight(g.Machine)
 		for i := range g.Weights {
-			g.Weights[i] *= float32(1 - shed)
+			g.Weights[i] *= float32(d.balancer.Intake(g.Machine))
 		}
 		gateways.List = append(gateways.List, g)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -102,7 +103,7 @@ func TestStatusAdvisesOnlyToRepeatAnInterruptedRestore(t *testing.T) {
 		stop := c.startStore(address)
 		c.ok(c.AddShard(c.Context(), []string{address}))
 		c.deploy("b1", build(2, ""))
-		c.ok(c.enter(1, kv.Fetching, kv.Stopping, kv.Replacing))
+		c.ok(c.enter(1, manage.Fetching, manage.Stopping, manage.Replacing))
 		stop()
 		c.startStore(address)
 		health, err := c.AwaitStore(t.Context())
@@ -125,7 +126,7 @@ func TestARestoreThatStopsNoShardLeavesNoFault(t *testing.T) {
 		address, stop := c.addStore()
 		c.deploy("b1", build(2, ""))
 		c.eventually("the store has no problem", func() bool { return c.status().Store.Problem() == "" })
-		c.ok(c.enter(1, kv.Fetching, kv.Replacing))
+		c.ok(c.enter(1, manage.Fetching, manage.Replacing))
 		c.equal(c.status().Store.Problem(), "")
 		time.Sleep(time.Minute)
 		_, _, err := c.storeClient().Swap(t.Context(), kv.Write{Key: kv.Key{Space: "/s"}, Always: true, Version: c.status().Serving})

@@ -175,7 +175,7 @@ func (r *leaderState) newStorekeeper(shards *kv.Map) *storekeeper.Keeper {
 		Logger: r.Logger, Dialer: r.Dialer, Credential: r.Credential, Authority: r.Authority, Notices: &r.notices,
 		Log: r.group.State, Commit: r.commit, End: r.end, Deciding: r.deciding, Rollouts: r.state, Changed: &r.changed,
 		Confirm: r.confirm, Witnesses: r.storeWitnesses, Upgraded: r.upgraded, RequireUpgraded: r.requireUpgraded,
-		CheckNewShard: r.checkNewShard, UnfitToLead: r.unfitToLead,
+		CheckNewShard: r.checkNewShard, UnfitToLead: r.unfitToLead, HoldLeads: r.HoldLeads,
 		Fleet:   func() fleet.Snapshot { return r.fleet.Snapshot() },
 		Advance: func(next *rollout.State) error { return r.advance(next, nil) },
 	}, shards)

@@ -9,6 +9,7 @@ import (
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/store"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -110,7 +111,7 @@ func TestShardsAreAddedAndFenceBlue(t *testing.T) {
 		c.ok(c.AddShard(t.Context(), first))
 		c.deploy("b2", build(2, ""))
 
-		client := kv.NewClient(c.nodeDialer, 1)
+		client := manage.NewClient(c.nodeDialer, 1)
 		defer client.Close()
 		c.puppets[0].with(func() {
 			c.equal(len(c.puppets[0].orders.Stores.Shards), 2)

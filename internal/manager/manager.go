@@ -80,6 +80,9 @@ type Config struct {
 	HealAfter time.Duration
 	// KeepMark is as in replica.Config.
 	KeepMark bool
+	// HoldLeads leaves each shard's lead where it is. Turn it on only in a simulation, where the leads would otherwise
+	// move by the real host's load and time (journal/bugs/simulation-follows-the-real-hosts-load.md).
+	HoldLeads bool
 	// Logger defaults to slog.Default.
 	Logger  *slog.Logger
 	Metrics *metrics.Registry

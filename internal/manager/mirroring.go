@@ -35,6 +35,7 @@ func (c *rolloutRunner) tryOnCopies(state *rollout.State, next *placer, nodes []
 	}
 	placement := next.placement.Load()
 	known := mirroring.Facts{Runnable: placement != nil && placement.Ready && !facts.Overloaded, Ready: facts.Ready, Crash: crashOf(active.Version, nodes)}
+	known.Busy = busyShare(nodes)
 	if time.Since(c.began) > reportsForRates*reportEvery(len(nodes)) {
 		known.PerSecond = []float64{}
 		for _, route := range c.traffic.Routes(time.Now(), &old.Program) {
@@ -60,6 +61,17 @@ func (c *rolloutRunner) tryOnCopies(state *rollout.State, next *placer, nodes []
 		facts.Ready, facts.Waiting, facts.Trying = false, verdict.Waiting, true
 	}
 	return verdict.Orders
+}
+
+// busyShare returns the mean share of their cores that the machines use.
+func busyShare(nodes []fleet.Node) float64 {
+	var busy, up float64
+	for _, n := range nodes {
+		if n.Up {
+			busy, up = busy+n.CPU, up+1
+		}
+	}
+	return busy / max(up, 1)
 }
 
 // crashOf describes an exit of one of a version's processes, or returns "".

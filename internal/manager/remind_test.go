@@ -10,7 +10,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/enrol"
 	"github.com/placewell/placewell/internal/manager/admin"
-	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -41,8 +41,8 @@ func (c *cluster) remind(m control.Memory) {
 	})
 }
 
-func (c *cluster) storeClient() *kv.Client {
-	client := kv.NewClient(c.dialer(pki.Admin), 1)
+func (c *cluster) storeClient() *manage.Client {
+	client := manage.NewClient(c.dialer(pki.Admin), 1)
 	c.Cleanup(client.Close)
 	client.SetMap(must(c.Stores(c.Context()))(c.T))
 	return client

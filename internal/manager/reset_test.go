@@ -5,6 +5,7 @@ import (
 	"context"
 	"testing"
 
+	"github.com/placewell/placewell/internal/store/backup/backupfile"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
@@ -26,7 +27,7 @@ func TestAResetServesNothingOfAnUnfinishedRestore(t *testing.T) {
 			file.Reset(backup.Bytes()[:backup.Len()-1])
 			return nil
 		}
-		c.mentions(c.storeClient().Restore(t.Context(), file, cutShort), kv.ErrBadBackup.Error())
+		c.mentions(c.storeClient().Restore(t.Context(), file, cutShort), backupfile.ErrBadBackup.Error())
 		must(c.ResetShards(t.Context()))(t)
 		c.equal(must(c.storeClient().Get(t.Context(), key))(t).Revision, uint64(0))
 	})

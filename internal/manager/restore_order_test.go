@@ -11,13 +11,15 @@ import (
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/records"
+	"github.com/placewell/placewell/internal/store/backup/backupfile"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 // enter asks for the phases of one attempt in turn.
-func (c *cluster) enter(attempt uint64, phases ...kv.RestorePhase) error {
+func (c *cluster) enter(attempt uint64, phases ...manage.RestorePhase) error {
 	for _, phase := range phases {
-		if err := c.OrderRestore(c.Context(), kv.RestoreOrder{Attempt: attempt, Phase: phase}); err != nil {
+		if err := c.OrderRestore(c.Context(), manage.RestoreOrder{Attempt: attempt, Phase: phase}); err != nil {
 			return err
 		}
 	}
@@ -26,18 +28,18 @@ func (c *cluster) enter(attempt uint64, phases ...kv.RestorePhase) error {
 
 func TestARestoreGoesOnOnlyWhileItIsTheLoggedOne(t *testing.T) {
 	for name, meanwhile := range map[string]func(c *cluster) error{
-		"another restore": func(c *cluster) error { return c.enter(2, kv.Fetching) },
+		"another restore": func(c *cluster) error { return c.enter(2, manage.Fetching) },
 		"a resume":        func(c *cluster) error { return c.BeginGeneration(c.Context(), admin.Resumed) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
 				c := startCluster(t, 1, 1, shortLease)
 				c.addStore()
-				c.ok(c.enter(1, kv.Fetching, kv.Stopping))
+				c.ok(c.enter(1, manage.Fetching, manage.Stopping))
 				c.equal(len(must(c.AwaitStore(t.Context()))(t).Stopped), 1)
 				c.ok(meanwhile(c))
-				c.mentions(c.enter(1, kv.Stopping), "this restore is void")
-				c.mentions(c.enter(1, kv.Replacing), "this restore is void")
+				c.mentions(c.enter(1, manage.Stopping), "this restore is void")
+				c.mentions(c.enter(1, manage.Replacing), "this restore is void")
 				c.mentions(c.FinishRestore(t.Context(), 1, nil), "this restore is void")
 			})
 		})
@@ -49,11 +51,11 @@ func TestNoShardIsResumedThatARestoreMayYetEmpty(t *testing.T) {
 		c := startCluster(t, 1, 1, shortLease)
 		c.addStore()
 		emptied, stop := c.addStore()
-		c.ok(c.enter(1, kv.Fetching, kv.Stopping, kv.Replacing))
+		c.ok(c.enter(1, manage.Fetching, manage.Stopping, manage.Replacing))
 		c.mentions(c.BeginGeneration(t.Context(), admin.Resumed), "has begun to replace the shards")
 		stop()
 		c.startStore(emptied)
-		c.ok(c.enter(2, kv.Fetching))
+		c.ok(c.enter(2, manage.Fetching))
 		_, err := c.ResetShards(t.Context())
 		c.mentions(err, "has begun to replace the shards")
 	})
@@ -108,7 +110,7 @@ type sealed struct {
 func (c *cluster) sealOfBackup() []byte {
 	var file bytes.Buffer
 	c.ok(c.BackUpStore(c.Context(), c.storeClient(), &file))
-	return must(kv.SealOfBackup(bytes.NewReader(file.Bytes())))(c.T)
+	return must(backupfile.Seal(bytes.NewReader(file.Bytes())))(c.T)
 }
 
 func TestAFileHasTheHistoriesThatTheShardsHaveYetToHearOf(t *testing.T) {
@@ -164,7 +166,7 @@ func TestAFileWithOnlyTheRuntimesNotesCountsAsEmpty(t *testing.T) {
 			c.ok(err)
 			var file bytes.Buffer
 			c.ok(store.Backup(t.Context(), &file))
-			c.equal(must(kv.CountRecords(&file))(t), records)
+			c.equal(must(backupfile.CountRecords(&file))(t), records)
 		}
 	})
 }

@@ -51,3 +51,28 @@ func TestARollbackIsAimedAndCanBeUndone(t *testing.T) {
 		c.equal(r.Settings, "adds m0.token")
 	})
 }
+
+func TestARollbackDropsADeployThatBeganBeforeIt(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c := startCluster(t, 1, 2, shortLease)
+		since := func(version uint64, id string) admin.Deploy {
+			d := build(3, "")
+			d.Since, d.ID = version, id
+			return d
+		}
+		c.deploy("b1", since(1, "first"))
+		c.equal(c.deploy("b2", since(1, "second")).State, admin.Done)
+		c.equal(must(c.Rollback(t.Context(), admin.Deploy{}, nil))(t).Version, 3)
+
+		// A repeat under the same id reports on the first, as it does for one that was queued.
+		for _, d := range []admin.Deploy{since(3, "late"), since(5, "late")} {
+			late := c.deploy("b3", d)
+			c.equal(late.Version, 4)
+			c.equal(late.State, admin.Dropped)
+			c.equal(late.Reason, "overtaken by a rollback, version 3")
+		}
+		c.allAdmit(3)
+		c.equal(c.deploy("b3", since(4, "fix")).State, admin.Done)
+		c.allAdmit(5)
+	})
+}

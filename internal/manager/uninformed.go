@@ -10,7 +10,7 @@ import (
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/enrol"
 	"github.com/placewell/placewell/internal/manager/records"
-	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -84,7 +84,7 @@ func (v *revoker) getInformed() {
 }
 
 // ask reports whether a shard that has records has told the managers its list, or nobody is left to.
-func (v *revoker) ask(topology *kv.Topology) bool {
+func (v *revoker) ask(topology *manage.Topology) bool {
 	var servers []string
 	for i, in := range topology.Shards {
 		if in.Answered() {

@@ -32,10 +32,32 @@ func answerHandshakes(listener net.Listener, share float64) error {
 	})
 }
 
+// droppedHandshakes returns the kernel's count of the packets that a listener has ignored. It wraps around.
+func droppedHandshakes(listener net.Listener) uint32 {
+	var info [unix.SK_MEMINFO_VARS]uint32
+	readOption(listener.(syscall.Conn), unix.SOL_SOCKET, unix.SO_MEMINFO, &info)
+	return info[unix.SK_MEMINFO_DROPS]
+}
+
 // delayAcknowledgements has a listener's connections acknowledge their first request with its response, as they do later ones.
 func delayAcknowledgements(listener net.Listener) {
 	_ = withDescriptor(listener.(syscall.Conn), func(fd int) error { // a failure only costs each connection a packet
 		return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0)
+	})
+}
+
+// growDescriptors has the kernel enlarge the process's table of descriptors now. Each doubling stops accept for tens of milliseconds,
+// and they would otherwise all come in the first burst of connections.
+func growDescriptors(listener net.Listener) {
+	const enough = 16 << 10
+	var limit unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // A failure only leaves the table as it is.
+	_ = withDescriptor(listener.(syscall.Conn), func(fd int) error {
+		high, err := unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, int(min(limit.Cur, enough))-1)
+		if err != nil {
+			return err
+		}
+		return unix.Close(high)
 	})
 }
 

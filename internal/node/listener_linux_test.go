@@ -62,6 +62,9 @@ func TestABusyPortIgnoresMostNewConnectionsUntilItCatchesUp(t *testing.T) {
 	if n := made.Load(); n == 0 || n > 100 {
 		t.Errorf("%d connections of 300 were answered", n)
 	}
+	if n := port.takeIgnored(); n < 200 {
+		t.Errorf("it counts %d as ignored", n)
+	}
 	port.throttle(0)
 	for range 20 {
 		if !answersAtOnce(t, port) {

@@ -153,7 +153,8 @@ func Run(ctx context.Context, config Config) error {
 	})
 	n.gateway = gateway.New(gateway.Config{
 		Store: n.store, Failures: config.Logs.Failures, Retention: config.Retention, Notices: &n.notices, Changed: n.notify,
-		Throttle: config.Clients.throttle, Proxies: config.Proxies, SpoolDir: config.Member.Dir,
+		Throttle: config.Clients.throttle, Ignored: config.Clients.takeIgnored,
+		Proxies: config.Proxies, SpoolDir: config.Member.Dir, Cores: int(config.Machine.Cores),
 	})
 	defer n.gateway.Close()
 	n.mirror.Gateway, n.mirror.Source = n.gateway, scratch.ReadOnly(n.store)

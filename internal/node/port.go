@@ -23,6 +23,7 @@ type Port struct {
 
 	mu      sync.Mutex
 	ignored float64
+	dropped uint32
 	leaving bool
 	// quickest holds recent clients by the hash of their address. One that loses its place starts afresh, and so is not late.
 	quickest [256]roundTrip
@@ -47,6 +48,7 @@ func ListenForClients(ctx context.Context, address string) (*Port, error) {
 		return nil, err
 	}
 	delayAcknowledgements(listener)
+	growDescriptors(listener)
 	return &Port{Listener: listener, noteHandshake: func(time.Duration) {}, seed: maphash.MakeSeed()}, nil
 }
 
@@ -82,6 +84,17 @@ func (p *Port) throttle(ignored float64) {
 		p.ignored = ignored
 		p.answer(1 - ignored)
 	}
+}
+
+// takeIgnored returns how many new connections have been ignored since its last call.
+func (p *Port) takeIgnored() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	before := p.dropped
+	if p.dropped = droppedHandshakes(p.Listener); p.ignored == 0 { // The kernel also counts drops of its own.
+		return 0
+	}
+	return max(int(int32(p.dropped-before)), 0)
 }
 
 // leave ignores new connections for good. Closing the listener would reset the handshakes that are under way.

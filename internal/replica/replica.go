@@ -121,5 +121,11 @@ func RecoveryEpoch(term uint64) uint64 { return consensus.RecoveryEpoch(term) }
 // Behind is what a trusted replica is Waiting for while it does not keep up with its leader.
 const Behind = consensus.Behind
 
+// These are as in package consensus.
+const (
+	LostMajority = consensus.LostMajority
+	AwaitsCopy   = consensus.AwaitsCopy
+)
+
 // ErrDiskFull is the cause of a refusal for lack of space.
 var ErrDiskFull = consensus.ErrDiskFull

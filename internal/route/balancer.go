@@ -16,6 +16,8 @@ const (
 	// A weight lies between minWeight and maxWeight. Below 0 the machine gets no
 	// calls, and its gateway passes that part of its own requests on.
 	minWeight, maxWeight = -0.9, 4
+	// A proxy gives a machine at least minIntake of its share, and all of it from a weight of fullIntakeWeight.
+	minIntake, fullIntakeWeight = 1.0 / 16, 0.75
 	// A shape whose machines all use less than lightLoadCPU of their CPU has no queue to even out.
 	lightLoadCPU = 0.35
 	// A zone has room while its machines of a shape use less than roomyCPU. It then keeps its own calls, although
@@ -191,4 +193,11 @@ func (b *Balancer) Weight(machine string) (weight, shed float64) {
 		return max(w.published, 0), max(-w.published, 0)
 	}
 	return 1, 0
+}
+
+// Intake returns a machine's weight among those to which a proxy sends requests. That costs no hop, so it falls long before
+// the machine passes any on. A proxy hears of a change a second late, so it follows only the root of a weight that is clearly low.
+func (b *Balancer) Intake(machine string) float64 {
+	weight, _ := b.Weight(machine)
+	return min(max(math.Sqrt(weight/fullIntakeWeight), minIntake), 1)
 }

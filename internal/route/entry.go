@@ -52,23 +52,22 @@ func (r *Router) hasKeyModule(target Target) bool {
 
 // entrance returns the owner at which such a request should enter, or nil if it must go as one without a key.
 //
-// It stays on a machine that has an owner, since a hop costs no less than the call that it would save. A busy key's
-// requests are spread, because an owner that can carry all of its calls may not carry all of its handlers.
+// The hop costs no more than the call that it saves, and a request with an idempotency key waits for its claim meanwhile.
+// A busy key's requests are spread, because an owner that can carry all of its calls may not carry all of its handlers.
 func (r *Router) entrance(t *table, target Target, tried []*link) *link {
 	e := t.keyedEntries[target.Route]
 	if e == nil {
 		return nil
 	}
 	holders, hash := t.holders[e.module].links, r.keyHash(e.module, target.Key)
-	nearest := leastLoaded(holders, target.Route, tried)
-	if nearest == nil || nearest.sameMachine && rand.Float32() >= t.steering.Load().Shed {
+	if !e.busy(hash, len(holders)) {
+		var buffer [maxOwners]*link
+		return leastLoaded(r.owners(t, e.module, hash, tried, buffer[:0]), target.Route, nil)
+	}
+	if nearest := leastLoaded(holders, target.Route, tried); nearest != nil && nearest.sameMachine && rand.Float32() >= t.steering.Load().Shed {
 		return nearest
 	}
-	if e.busy(hash, len(holders)) {
-		return nil
-	}
-	var buffer [maxOwners]*link
-	return leastLoaded(r.owners(t, e.module, hash, tried, buffer[:0]), target.Route, nil)
+	return nil
 }
 
 // busy counts a request, and reports whether its key has come lately.

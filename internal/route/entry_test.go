@@ -2,8 +2,10 @@ package route
 
 import (
 	"fmt"
+	"net"
 	"testing"
 
+	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -38,6 +40,21 @@ func TestARequestEntersAtItsKeysOwnerInAnotherModule(t *testing.T) {
 		owner := process.pick(Target{Method: 1, Module: 2, Keyed: true, Key: fmt.Sprint(key)}, nil).peer.Machine
 		if got := enters(key); got != owner {
 			t.Errorf("the request for key %d entered at %q, and its call goes to %s", key, got, owner)
+		}
+	}
+	local := must.Get(net.Listen("unix", LocalAddress(owners[0].Incarnation)))
+	go func() { _ = servers[0].Serve(local) }()
+	onAnOwner := New(Config{Dialer: &rpc.Dialer{Credential: credential}, Version: 1, Program: &program, Machine: owners[0].Machine})
+	t.Cleanup(onAnOwner.Close)
+	onAnOwner.Update(gateway.table.Load().routes, gateway.table.Load().peers)
+	awaitLinks(t, onAnOwner)
+	for key := 100; key < 150; key++ {
+		target := Target{Method: control.Handler, Keyed: true, Key: fmt.Sprint(key)}
+		if got, want := onAnOwner.pick(target, nil).peer.Machine, enters(key); got != want {
+			t.Errorf("another owner's gateway sent the request for key %d to %s, and not to %s", key, got, want)
+		}
+		if got := onAnOwner.pick(target, nil).peer.Machine; got != owners[0].Machine {
+			t.Errorf("the request for a busy key left an owner's machine for %s", got)
 		}
 	}
 	entered := map[string]bool{}

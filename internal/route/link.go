@@ -35,8 +35,9 @@ type link struct {
 	silent atomic.Bool
 	// loads is by route + 1. Only calls of one route can be
 	// compared: a few slow requests of another would outnumber any queue.
-	loads  []load
-	urgent chan struct{}
+	loads    []load
+	pressure lastPressure
+	urgent   chan struct{}
 	// opened is set once it is to be dialled, and dialled once the first dial has ended.
 	opened, dialled atomic.Bool
 	life            context.Context
@@ -118,6 +119,7 @@ func (l *link) carry(route int, conn rpc.Coalescing, send func(rpc.Coalescing, b
 	if err := send(conn, l.sameMachine); err != nil {
 		return &peerError{err, l.peer.Machine}
 	}
+	l.pressure.note(conn.Pressure(), time.Since(epoch))
 	return nil
 }
 

@@ -66,6 +66,8 @@ type Target struct {
 	Independent bool
 	// Hurried makes the call end with ErrAwaited, where it would wait for an awaited module.
 	Hurried bool
+	// Overlapped says that the request waits for its claim while it is forwarded, so that a hop costs it no time.
+	Overlapped bool
 }
 
 // Router sends calls to the processes of one version.
@@ -207,7 +209,7 @@ func (r *Router) Silent() []string {
 // long as send returns a refusal it tries others, and then waits for better routes:
 // a little, or until ctx ends if the module is awaited. It never calls send again after any other result.
 func (r *Router) Do(ctx context.Context, target Target, send func(conn rpc.Coalescing, sameMachine bool) error) error {
-	refusal := r.try(target, send)
+	refusal := r.try(target, true, send)
 	if !errors.Is(refusal, outcome.ErrRefused) {
 		return refusal
 	}
@@ -239,7 +241,7 @@ func (r *Router) Do(ctx context.Context, target Target, send func(conn rpc.Coale
 		if !wanted {
 			return refusal
 		}
-		if refusal = r.try(target, send); !errors.Is(refusal, outcome.ErrRefused) {
+		if refusal = r.try(target, false, send); !errors.Is(refusal, outcome.ErrRefused) {
 			// A wait that ends in no call was an outage, which admitting fewer requests would not shorten.
 			rpc.NoteQueued(ctx, queued)
 			return refusal
@@ -247,8 +249,8 @@ func (r *Router) Do(ctx context.Context, target Target, send func(conn rpc.Coale
 	}
 }
 
-// try makes one round of attempts, each on another peer.
-func (r *Router) try(target Target, send func(rpc.Coalescing, bool) error) error {
+// try makes one round of attempts, each on another peer. Only in the first may a peer decline a call that it could run.
+func (r *Router) try(target Target, first bool, send func(rpc.Coalescing, bool) error) error {
 	var buffer [attempts]*link
 	var err error
 	for tried := buffer[:0]; len(tried) < attempts; {
@@ -258,7 +260,7 @@ func (r *Router) try(target Target, send func(rpc.Coalescing, bool) error) error
 		}
 		tried = append(tried, l)
 		if conn := l.usable(); conn != nil {
-			if err = l.carry(target.Route, rpc.Coalescing{Conn: conn, Delay: r.table.Load().delay(target.Route)}, send); !errors.Is(err, outcome.ErrRefused) {
+			if err = l.carry(target.Route, rpc.Coalescing{Conn: conn, Delay: r.table.Load().delay(target.Route), Declinable: first}, send); !errors.Is(err, outcome.ErrRefused) {
 				return err
 			}
 		}

@@ -228,3 +228,51 @@ func TestAGatewayKeepsTheRoutesThatMostlyStayOnItsMachine(t *testing.T) {
 		}
 	}
 }
+
+func TestACriticalRouteIsNeverDelayed(t *testing.T) {
+	peer, _ := replica(t, 1, "back", nil)
+	routes := &control.Routes{Shapes: testRoutes.Shapes, Delays: []time.Duration{time.Millisecond}}
+	for priority, want := range map[int]time.Duration{-1: time.Millisecond, 0: time.Millisecond, 1: 0} {
+		program := *testProgram
+		program.Routes = []control.Route{{Priority: priority}}
+		r := New(Config{Dialer: &rpc.Dialer{Credential: credential}, Version: 1, Program: &program, Machine: "caller", Self: 1 << 40})
+		defer r.Close()
+		r.Update(routes, &control.Peers{ByShape: [][]control.Peer{nil, {peer}, nil}})
+		must.Pass(t, r.Do(t.Context(), toBack, func(conn rpc.Coalescing, _ bool) error {
+			if conn.Delay != want {
+				t.Errorf("with priority %d, the delay is %v", priority, conn.Delay)
+			}
+			return nil
+		}))
+	}
+}
+
+func TestACallThatEveryReplicaDeclinesRunsAllTheSame(t *testing.T) {
+	var peers []control.Peer
+	for i := range 2 * attempts {
+		server := &rpc.Server{Credential: credential, Version: 1, Incarnation: serial.Add(1)}
+		server.Handle(Service, []pki.Role{pki.Process}, func(context.Context, rpc.Peer) rpc.Handler {
+			return func(ctx context.Context, _ uint16, _, _ []byte) ([]byte, error) {
+				if rpc.Declinable(ctx) {
+					return nil, outcome.Refused("others would do better")
+				}
+				return nil, nil
+			}
+		})
+		listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+		go func() { _ = server.Serve(listener) }()
+		t.Cleanup(func() { server.Close() })
+		peers = append(peers, control.Peer{Machine: fmt.Sprint(i), Address: listener.Addr().String(), Incarnation: server.Incarnation})
+	}
+	r := routerFor(t, testRoutes, nil, peers, nil)
+	awaitLinks(t, r)
+	tries := 0
+	err := r.Do(t.Context(), toBack, func(conn rpc.Coalescing, _ bool) error {
+		tries++
+		_, err := conn.Call(t.Context(), 1, nil, nil)
+		return err
+	})
+	if err != nil || tries != attempts+1 {
+		t.Errorf("after %d tries: %v", tries, err)
+	}
+}

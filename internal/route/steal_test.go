@@ -16,8 +16,8 @@ func settle(load, steal, usualSteal float64) (least, most, others float64) {
 		var calls, requests [machines]float64
 		var allCalls, allRequests float64
 		for i := range machines {
-			weight, shed := b.Weight(fmt.Sprint(i))
-			calls[i], requests[i] = max(weight, minOwnerWeight), 1-shed
+			weight, _ := b.Weight(fmt.Sprint(i))
+			calls[i], requests[i] = max(weight, minOwnerWeight), b.Intake(fmt.Sprint(i))
 			allCalls, allRequests = allCalls+calls[i], allRequests+requests[i]
 		}
 		var group []Usage
@@ -45,7 +45,7 @@ func TestAMachineWhoseHypervisorStallsItGetsLittleWorkWhileOthersHaveRoom(t *tes
 	for name, c := range map[string]struct{ load, steal, usual, least, most float64 }{
 		"most of its CPU is withheld":    {0.5, 0.68, 0.03, 0, 0.13},
 		"a third is":                     {0.5, 0.33, 0.03, 0.15, 0.35},
-		"the same on a quiet fleet":      {0.15, 0.33, 0.03, 0.15, 0.65},
+		"the same on a quiet fleet":      {0.15, 0.33, 0.03, 0.15, 0.35},
 		"a little is":                    {0.5, 0.1, 0.03, 0.8, 1},
 		"as much is withheld from all":   {0.35, 0.33, 0.33, 0.95, 1.05},
 		"the others have no room for it": {0.8, 0.33, 0.03, 0.6, 0.8},

@@ -24,6 +24,8 @@ type table struct {
 	calls   [][][]control.Share
 	// keyedEntries is by route.
 	keyedEntries []*keyedEntry
+	// delays is by route, and is 0 for a critical one.
+	delays []time.Duration
 }
 
 func (r *Router) newTable(routes *control.Routes, peers *control.Peers, byShape []pool) *table {
@@ -34,6 +36,12 @@ func (r *Router) newTable(routes *control.Routes, peers *control.Peers, byShape 
 		calls:   make([][][]control.Share, len(program.Routes)),
 	}
 	t.keyedEntries = keyedEntries(program, routes)
+	t.delays = make([]time.Duration, len(program.Routes))
+	for i, route := range program.Routes {
+		if i < len(routes.Delays) && route.Priority <= 0 {
+			t.delays[i] = routes.Delays[i]
+		}
+	}
 	for shape := range byShape {
 		for _, module := range routes.Shapes[shape].Modules {
 			t.holders[module].links = append(t.holders[module].links, byShape[shape].links...)
@@ -76,10 +84,10 @@ func (t *table) gained(earlier *table, module int) bool {
 }
 
 func (t *table) delay(route int) time.Duration {
-	if route == control.NoRoute || route >= len(t.routes.Delays) {
+	if route == control.NoRoute {
 		return 0
 	}
-	return t.routes.Delays[route]
+	return t.delays[route]
 }
 
 // pick returns a usable peer for the target that is not in tried, or nil.
@@ -87,7 +95,7 @@ func (r *Router) pick(target Target, tried []*link) *link {
 	t := r.table.Load()
 	if r.hasKeyModule(target) {
 		if l := r.entrance(t, target, tried); l != nil {
-			return l
+			return t.calmer(l, &t.holders[t.keyedEntries[target.Route].module], target, tried)
 		}
 	} else if target.Keyed {
 		var buffer [maxOwners]*link
@@ -105,11 +113,11 @@ func (r *Router) pick(target Target, tried []*link) *link {
 			pool := &t.byShape[shares[at].Shape]
 			if shed || !pool.local {
 				if l := pool.partner(target.Route, tried); l != nil {
-					return l
+					return t.calmer(l, pool, target, tried)
 				}
 			}
 			if l := pool.pick(target.Route, tried); l != nil {
-				return t.relieve(l, shares, at, target.Route, tried)
+				return t.relieve(t.calmer(l, pool, target, tried), shares, at, target.Route, tried)
 			}
 		}
 	}

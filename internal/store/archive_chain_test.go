@@ -9,9 +9,10 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/store/archive"
+	"github.com/placewell/placewell/internal/store/backup/archive"
+	"github.com/placewell/placewell/internal/store/backup/restore"
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/store/restore"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -84,7 +85,7 @@ func TestAShardRefusesAPlanFromBeforeItsStop(t *testing.T) {
 	s := c.addShard(1, "")[0]
 	c.addShard(1, "")
 	a := c.startBackup(c.backupDirectory())
-	must.Pass(t, c.manager.PlanBackup(t.Context(), s.config.Address, kv.BackupPlan{Given: a.plan.Given + 1}))
+	must.Pass(t, c.manager.PlanBackup(t.Context(), s.config.Address, manage.BackupPlan{Given: a.plan.Given + 1}))
 	must.Eventually(t, "the backup has stopped", func() bool { p := a.progress(0); return p.Plan > a.plan.Given && p.Stopped() })
 	s.stop()
 	s.start()

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -27,7 +27,7 @@ func TestAContinuousBackupLeavesADirectoryThatHangs(t *testing.T) {
 
 	r := &rounds{t: t, client: c.client(pki.Process)}
 	r.run(1)
-	a := c.startBackup(kv.BackupTarget{Location: c.dir + "/elsewhere"})
+	a := c.startBackup(manage.BackupTarget{Location: c.dir + "/elsewhere"})
 	must.Eventually(t, "the new target has the round", func() bool { return a.catalog().Latest() >= r.committed[0] })
 	wantValues(t, a.tablesAt(0, "rounds"), "1", roundKeys()...)
 }

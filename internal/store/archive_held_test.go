@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/store/backup/restore"
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/store/restore"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 

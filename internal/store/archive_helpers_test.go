@@ -11,37 +11,38 @@ import (
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/gateway/ledger"
-	"github.com/placewell/placewell/internal/store/archive"
+	"github.com/placewell/placewell/internal/store/backup/archive"
+	"github.com/placewell/placewell/internal/store/backup/restore"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/store/memory"
-	"github.com/placewell/placewell/internal/store/restore"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
 // archived is a cluster with a continuous backup.
 type archived struct {
 	*cluster
-	plan    kv.BackupPlan
+	plan    manage.BackupPlan
 	archive *archive.Archive
 }
 
-func (c *cluster) startBackup(target kv.BackupTarget) *archived {
+func (c *cluster) startBackup(target manage.BackupTarget) *archived {
 	c.t.Helper()
-	a := &archived{c, kv.BackupPlan{Given: kv.InstantOf(time.Now()), Target: target, Retention: time.Hour}, must.Have(archive.Open(target))(c.t)}
+	a := &archived{c, manage.BackupPlan{Given: kv.InstantOf(time.Now()), Target: target, Retention: time.Hour}, must.Have(archive.Open(target))(c.t)}
 	must.Pass(c.t, a.archive.Claim(c.t.Context(), archive.Owner{Cluster: c.dialer(pki.Admin, clientHost).Credential.Cluster(), Store: c.shards.Store()}))
 	c.raiseFormat()
 	a.awaitShipped()
 	return a
 }
 
-func (c *cluster) backupDirectory() kv.BackupTarget {
-	return kv.BackupTarget{Location: c.dir + "/backup"}
+func (c *cluster) backupDirectory() manage.BackupTarget {
+	return manage.BackupTarget{Location: c.dir + "/backup"}
 }
 
 // progress gives a shard's servers the plan, as the manager does, and returns its leader's progress.
 func (a *archived) progress(shard int) kv.BackupProgress {
 	if h := a.plan.History; h != nil {
-		topology := kv.DiscoverTopology(a.shards, a.manager.Inspector(a.t.Context()))
+		topology := manage.DiscoverTopology(a.shards, a.manager.Inspector(a.t.Context()))
 		*h = h.Follow(&topology, a.plan.Given, 0, rand.Uint64())
 	}
 	for _, address := range a.shards.Shards[shard] {
@@ -74,7 +75,7 @@ func (a *archived) awaitShipped() kv.Instant {
 				return false
 			}
 		}
-		return kv.ShareAName(lists)
+		return manage.ShareAName(lists)
 	})
 	return now
 }
@@ -119,7 +120,7 @@ func roundKeys() (keys []kv.Key) {
 // rounds runs transactions one after another, and notes the instant at which each was known to have committed.
 type rounds struct {
 	t         *testing.T
-	client    *kv.Client
+	client    *manage.Client
 	committed []kv.Instant
 }
 

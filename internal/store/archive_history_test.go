@@ -10,9 +10,10 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/store/archive"
+	"github.com/placewell/placewell/internal/store/backup/archive"
+	"github.com/placewell/placewell/internal/store/backup/restore"
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/store/restore"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -78,11 +79,11 @@ func TestAGapInAContinuousBackupIsNeverPassedOverInSilence(t *testing.T) {
 	a, r := c.startBackup(c.backupDirectory()), &rounds{t: t, client: c.client(pki.Process)}
 	r.run(1)
 	before, plan := a.awaitShipped(), a.plan
-	a.plan = kv.BackupPlan{Given: plan.Given + 1}
+	a.plan = manage.BackupPlan{Given: plan.Given + 1}
 	must.Eventually(t, "the backup has stopped", func() bool { return a.progress(0).Stopped() })
 	r.run(2)
 	// This log is too short to be trimmed, so it would be shipped after all. Another target takes it.
-	c.startBackup(kv.BackupTarget{Location: c.dir + "/elsewhere"})
+	c.startBackup(manage.BackupTarget{Location: c.dir + "/elsewhere"})
 	plan.Given = kv.InstantOf(time.Now())
 	a.plan = plan
 	must.Eventually(t, "the backup is back", func() bool { return a.progress(0).Plan == plan.Given })

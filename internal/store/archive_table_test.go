@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/store/backup/restore"
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/store/restore"
 )
 
 func permitAlways(context.Context, string) (uint64, error) { return math.MaxInt64, nil }

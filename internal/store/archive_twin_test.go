@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/store/archive"
-	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/store/restore"
+	"github.com/placewell/placewell/internal/store/backup/archive"
+	"github.com/placewell/placewell/internal/store/backup/restore"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -23,7 +23,7 @@ func newTwins(t *testing.T) (c, twin *cluster) {
 }
 
 // keepHistory has the plan carry one from now on, as that of managers does.
-func (a *archived) keepHistory(from kv.BackupHistory) {
+func (a *archived) keepHistory(from manage.BackupHistory) {
 	a.plan.History, a.plan.Leadership = &from, rand.Uint64()
 	must.Eventually(a.t, "the target has the history", func() bool {
 		p := a.progress(0)
@@ -53,7 +53,7 @@ func TestATwinOfTheStoreHidesNothingOfTheOriginal(t *testing.T) {
 	c.addShard(1, "")
 	twin.addShard(1, "")
 	a := c.startBackup(c.backupDirectory())
-	a.keepHistory(kv.BackupHistory{})
+	a.keepHistory(manage.BackupHistory{})
 	must.Pass(t, a.restoreInto(t.Context(), twin, restore.Store{AcceptLoss: true}))
 	rehearsal := &archived{twin, a.plan, a.archive}
 	rehearsal.keepHistory(*a.plan.History)
@@ -72,7 +72,7 @@ func TestAShardKeepsItsBackupBesideASnapshotThatShipsFirst(t *testing.T) {
 	c := newCluster(t)
 	s, disk := c.addShard(1, "")[0], c.dir+"/original"
 	a := c.startBackup(c.backupDirectory())
-	a.keepHistory(kv.BackupHistory{})
+	a.keepHistory(manage.BackupHistory{})
 	a.awaitShipped()
 	s.stop()
 	must.Pass(t, os.CopyFS(disk, os.DirFS(s.config.Dir)))
@@ -102,7 +102,7 @@ func TestAShardLeavesAChainThatACopyOfItHasEntered(t *testing.T) {
 		must.Pass(t, err)
 	}
 	must.Eventually(t, "the shard has another chain", func() bool { p := a.progress(0); return p.Chain != shared && p.Base != 0 })
-	if err := clone.Renew(t.Context(), a.archive, shared, kv.BackupPlan{}, 0); !errors.Is(err, archive.ErrChainTaken) {
+	if err := clone.Renew(t.Context(), a.archive, shared, manage.BackupPlan{}, 0); !errors.Is(err, archive.ErrChainTaken) {
 		t.Errorf("the copy may go on with the chain: %v", err)
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -57,7 +58,7 @@ type chainBackup struct {
 	ended []int64
 }
 
-func backUpChains(t *testing.T, admin *kv.Client, chains []chain) *chainBackup {
+func backUpChains(t *testing.T, admin *manage.Client, chains []chain) *chainBackup {
 	t.Helper()
 	b := new(chainBackup)
 	for id := range chains {
@@ -179,14 +180,14 @@ func TestAShardResumesWithoutTheBackupsClient(t *testing.T) {
 	only := c.addShard(1, "")[0]
 	conn := must.Have(c.dialer(pki.Admin, clientHost).Dial(t.Context(), only.config.Address, rpc.Target{Role: pki.Store, Service: kv.Service}))(t)
 	defer conn.Close()
-	stream := must.Have(kv.OpSnapshot.Open(t.Context(), conn, time.Hour))(t)
+	stream := must.Have(manage.OpSnapshot.Open(t.Context(), conn, time.Hour))(t)
 	defer stream.Close()
-	must.Pass(t, kv.AwaitSignal(stream))
-	must.Pass(t, kv.Signal(stream))
-	must.Pass(t, kv.AwaitSignal(stream))
+	must.Pass(t, manage.AwaitSignal(stream))
+	must.Pass(t, manage.Signal(stream))
+	must.Pass(t, manage.AwaitSignal(stream))
 
 	swap(t, c.store(), kv.Write{Key: kv.Key{Space: "s"}}, true)
-	must.Pass(t, kv.Signal(stream))
+	must.Pass(t, manage.Signal(stream))
 	if sent, err := io.ReadAll(stream); len(sent) > 0 || err == nil || !strings.Contains(err.Error(), "resumed before") {
 		t.Errorf("after a write, the shard sent %d bytes of its snapshot, and then %v", len(sent), err)
 	}

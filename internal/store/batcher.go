@@ -28,10 +28,19 @@ const (
 	batchBurst = 8
 	// A batch of busyBatch writes shows that the shard's cores matter more than a write's wait.
 	busyBatch = 16
-	// stallAfter is how long a transaction may take before its clients are told to
+	// stallAfter is how long a transaction in a database may take before its clients are told to
 	// try another server.
 	stallAfter = 2 * time.Second
 )
+
+// transactionLimit returns how long a batch may take. No other server can serve while a replica leads, and its batches fail
+// at once when it is deposed. So it finishes them for as long as clients wait, or they would all send it their work again.
+func (s *server) transactionLimit() time.Duration {
+	if s.forwarder.group != nil {
+		return kv.RetryTimeout
+	}
+	return stallAfter
+}
 
 var (
 	errBusy    = outcome.Refused("%d requests are waiting for the shard", maxQueued)
@@ -165,7 +174,9 @@ func (s *server) runReads(ctx context.Context) {
 			began, jobs := time.Now(), s.reads.take([]*job{first}, s.readLimit.get())
 			err := s.viewRecords(ctx, requestsOf(jobs), func(v *shard.View) {
 				for _, j := range jobs {
-					if j.err = checkShard(j.ctx, v); j.err == nil {
+					if j.ctx.Err() != nil {
+						j.err = errGone
+					} else if j.err = checkShard(j.ctx, v); j.err == nil {
 						j.answer, j.mark = v.Get(&j.request), v.MarkForClients()
 					}
 				}
@@ -210,7 +221,7 @@ func intervalAfter(writes int) time.Duration {
 // runBatch commits jobs and whichever others are waiting. It returns those that
 // it left, and whether the next batch must follow at once.
 func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backlog bool) {
-	ctx, cancel := context.WithTimeout(work, stallAfter)
+	ctx, cancel := context.WithTimeout(work, s.transactionLimit())
 	known := s.history.evidence()
 	txn, err := s.begin(ctx)
 	began := time.Now()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/placewell/placewell/internal/store/engine"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 // countingEngine is an empty shard that counts the keys of a transaction's first read.
@@ -42,7 +43,7 @@ func TestABatchReadsAheadOnlyForWritesThatMayFit(t *testing.T) {
 		j.request.Key, j.request.Value = kv.Key{Space: "large", Name: fmt.Sprint(i)}, value
 		jobs = append(jobs, j)
 	}
-	(&server{peers: new(kv.Client), engine: counting}).runBatch(t.Context(), jobs)
+	(&server{peers: &manage.Client{Client: new(kv.Client)}, engine: counting}).runBatch(t.Context(), jobs)
 	if counting.readAhead == 0 || counting.readAhead > 10 {
 		t.Errorf("a batch read %d rows ahead, though only a few large writes fit in it", counting.readAhead)
 	}
@@ -65,7 +66,7 @@ func (e *slowEngine) Get(keys []string) ([][]byte, error) {
 func TestABatchThatCannotReadItsRecordsInTimeIsFollowedBySmallerOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		slow := new(slowEngine)
-		s := &server{peers: new(kv.Client), engine: slow, writes: make(queue, maxQueued), log: slog.New(slog.DiscardHandler)}
+		s := &server{peers: &manage.Client{Client: new(kv.Client)}, engine: slow, writes: make(queue, maxQueued), log: slog.New(slog.DiscardHandler)}
 		for range 2 {
 			for i := range 400 {
 				j := &job{ctx: t.Context(), done: make(chan struct{})}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 func TestDisksThatLackOnlyTheCommitsSinceTheLastReminderDoNotServe(t *testing.T) {
@@ -72,7 +73,7 @@ func confirms(t *testing.T, s kv.Store, within time.Duration) bool {
 // wantNoService tries a client for longer than any lease would hold it up.
 func wantNoService(t *testing.T, s kv.Store) {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), 2*kv.DatabaseLeaseOver)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*manage.DatabaseLeaseOver)
 	defer cancel()
 	if record, err := s.Get(ctx, anyKey); err == nil {
 		t.Errorf("a second database has answered with %+v", record)
@@ -124,7 +125,9 @@ func TestAPostgresShardOutlastsItsLeasesWithoutManagersOrWithoutAServer(t *testi
 	servers, client := c.addRemindedShard(2, database.URL(database.Address)), c.store()
 	outlast := func(what string) {
 		began := time.Now()
-		must.Eventually(t, what, func() bool { return time.Since(began) > kv.DatabaseLeaseOver && confirms(t, client, kv.RetryTimeout) })
+		must.Eventually(t, what, func() bool {
+			return time.Since(began) > manage.DatabaseLeaseOver && confirms(t, client, kv.RetryTimeout)
+		})
 	}
 	for _, s := range servers {
 		s.stopReminders()

@@ -20,6 +20,7 @@ import (
 	"github.com/placewell/placewell/internal/store"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/localpg"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -32,8 +33,8 @@ type cluster struct {
 	t         *testing.T
 	authority *pki.Authority
 	network   *network
-	manager   *kv.Client
-	umpire    *kv.Umpire
+	manager   *manage.Client
+	grantor   *manage.Grantor
 	shards    *kv.Map
 	hosts     int
 	dir       string
@@ -53,7 +54,7 @@ type cluster struct {
 func newCluster(t *testing.T) *cluster {
 	c := &cluster{t: t, authority: must.Have(pki.NewAuthority())(t), network: newNetwork(t), dir: t.TempDir()}
 	c.manager = c.client(pki.Manager)
-	c.umpire = kv.NewUmpire(c.manager, context.Context.Err)
+	c.grantor = manage.NewGrantor(c.manager, context.Context.Err)
 	return c
 }
 
@@ -72,8 +73,8 @@ func detoured(detours map[string]string) func(ctx context.Context, network, addr
 }
 
 // client returns a client with the present map, which is not sent later ones.
-func (c *cluster) client(role pki.Role) *kv.Client {
-	client := kv.NewClient(c.dialer(role, clientHost), rand.Uint64())
+func (c *cluster) client(role pki.Role) *manage.Client {
+	client := manage.NewClient(c.dialer(role, clientHost), rand.Uint64())
 	c.t.Cleanup(client.Close)
 	client.SetMap(c.shards)
 	return client

@@ -6,14 +6,14 @@ import (
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/gateway/ledger"
-	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 // awaitBarToResuming returns once the managers would refuse a generation, and show a problem, with the given words.
 func (c *cluster) awaitBarToResuming(words string) {
 	c.t.Helper()
 	must.Eventually(c.t, "the shard cannot be resumed", func() bool {
-		topology := kv.DiscoverTopology(c.shards, c.manager.Inspector(c.t.Context()))
+		topology := manage.DiscoverTopology(c.shards, c.manager.Inspector(c.t.Context()))
 		return strings.Contains(topology.Outdated(), words) && topology.Fault() == topology.Outdated()
 	})
 }

@@ -12,8 +12,9 @@ import (
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/store/backup/restore"
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/store/restore"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -203,7 +204,7 @@ func errorOf[T any](_ T, err error) error { return err }
 
 // A leavingStore ends a context as a commit's step is sent, and loses that step.
 type leavingStore struct {
-	*kv.Client
+	*manage.Client
 	leave context.CancelFunc
 }
 

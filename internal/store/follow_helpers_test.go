@@ -17,6 +17,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/copied"
 	"github.com/placewell/placewell/internal/node/copier"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -29,7 +30,7 @@ const (
 // A copyingNode is the part of a node that keeps copied tables.
 type copyingNode struct {
 	*copier.Copier
-	*kv.Client
+	*manage.Client
 	host, address string
 	reader        *copied.Reader
 	// scanned counts the bytes that the store has sent it in scans.
@@ -49,7 +50,7 @@ func (c *cluster) copyingNode(limit int64, sources ...string) *copyingNode {
 	c.hosts++
 	n, file := &copyingNode{host: fmt.Sprintf("127.0.8.%d", c.hosts)}, must.Get(copied.NewFile())
 	dialer := c.dialer(pki.Node, n.host)
-	n.Client, n.reader = kv.NewClient(dialer, rand.Uint64()), must.Get(copied.OpenView(file)).Reader(copiedTable, copiedAge)
+	n.Client, n.reader = manage.NewClient(dialer, rand.Uint64()), must.Get(copied.OpenView(file)).Reader(copiedTable, copiedAge)
 	n.SetMap(c.shards)
 	n.Copier = copier.New(copier.Config{File: file, Store: n, Dialer: dialer, Limit: limit})
 	server, listener := &rpc.Server{Credential: dialer.Credential}, listen(c.t, n.host)

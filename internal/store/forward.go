@@ -9,6 +9,7 @@ import (
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -86,7 +87,7 @@ func (f *forwarder) inspect(ctx context.Context, none struct{}) (kv.Inspection, 
 	if _, err := f.await(ctx, kv.Testimony{}); err != nil {
 		return kv.Inspection{}, err
 	}
-	return kv.OpInspect.Call(ctx, f.leader(ctx), none)
+	return manage.OpInspect.Call(ctx, f.leader(ctx), none)
 }
 
 func (f *forwarder) forward(ctx context.Context, op uint16, request, reply []byte) ([]byte, error) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/store/shard"
 )
 
@@ -57,7 +58,7 @@ func (s *server) beginGeneration(ctx context.Context, next kv.Generation) (serve
 func (s *server) reportStop(stopped bool) {
 	switch was := s.stopped.Swap(stopped); {
 	case stopped && !was:
-		s.log.Error("the shard has gone back in time, or a restore is about to replace it, so it serves nothing; " + kv.AfterStop)
+		s.log.Error("the shard has gone back in time, or a restore is about to replace it, so it serves nothing; " + manage.AfterStop)
 	case was && !stopped:
 		s.log.Info("the shard is no longer stopped")
 	}

@@ -15,13 +15,14 @@ import (
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/localpg"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
 // keysInUse is a ledger with answers in every shard, and with requests that are still running.
 type keysInUse struct {
 	t       *testing.T
-	client  *kv.Client
+	client  *manage.Client
 	book    *ledger.Ledger
 	answers []kv.Key
 	running []*ledger.Attempt

@@ -8,6 +8,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/store/shard"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
@@ -31,17 +32,17 @@ func (s *server) register(server *rpc.Server) {
 		kv.Forwarded(kv.OpTestify).Handle(mux, s.forwarder.await)
 		s.forwarder.offer(mux, kv.OpGet, kv.OpSwap, kv.OpList, kv.OpTend, uint16(kv.OpFollow))
 	}
-	s.forwarder.offer(all, uint16(kv.OpSpaces), uint16(kv.OpConfigure), uint16(kv.OpReseal), uint16(kv.OpHold), uint16(kv.OpClaim))
-	s.forwarder.offer(all, uint16(kv.OpBegin), uint16(kv.OpStop), uint16(kv.OpRestore), uint16(kv.OpTransfer))
-	kv.OpHeat.Handle(all, s.heat)
-	kv.OpTransfer.Handle(all, s.take)
-	kv.OpBegin.Handle(all, s.beginGeneration)
-	kv.OpLastCommit.Handle(all, s.history.lastCommit)
-	kv.OpRemind.Handle(all, s.history.remind)
-	kv.OpRecall.Handle(all, s.history.recall)
+	s.forwarder.offer(all, uint16(kv.OpSpaces), uint16(kv.OpConfigure), uint16(manage.OpReseal), uint16(manage.OpHold), uint16(manage.OpClaim))
+	s.forwarder.offer(all, uint16(manage.OpBegin), uint16(manage.OpStop), uint16(manage.OpRestore), uint16(manage.OpTransfer))
+	manage.OpHeat.Handle(all, s.heat)
+	manage.OpTransfer.Handle(all, s.take)
+	manage.OpBegin.Handle(all, s.beginGeneration)
+	manage.OpLastCommit.Handle(all, s.history.lastCommit)
+	manage.OpRemind.Handle(all, s.history.remind)
+	manage.OpRecall.Handle(all, s.history.recall)
 	kv.OpSpaces.Handle(all, s.spaces)
-	kv.OpWallClock.Handle(all, func(context.Context, struct{}) (kv.Instant, error) { return kv.InstantOf(time.Now()), nil })
-	kv.OpSnapshot.Handle(all, s.snapshot)
+	manage.OpWallClock.Handle(all, func(context.Context, struct{}) (kv.Instant, error) { return kv.InstantOf(time.Now()), nil })
+	manage.OpSnapshot.Handle(all, s.snapshot)
 	kv.OpConfigure.Handle(all, s.configure)
 	kv.OpFound.Handle(all, s.found)
 	s.registerUpkeep(all)
@@ -78,6 +79,7 @@ func (s *server) operate(call rpc.Taken) bool {
 		request, j.relay, j.postedTo = j.posting.Parse(request), true, s.relay
 	}
 	err := j.request.Parse(request)
+	s.arrivals.add(&j.request, op)
 	s.counting.Load().add(j.request.Key)
 	if step := j.request.Step; step != nil {
 		for i := range step.Riders {
@@ -99,10 +101,14 @@ func (s *server) operate(call rpc.Taken) bool {
 }
 
 func (s *server) await(ctx context.Context, told kv.Testimony) (kv.Description, error) {
+	s.arrivals.searches.Add(1)
 	s.history.hearing.take(told)
-	ctx, cancel := context.WithTimeout(ctx, awaitFor)
+	held, cancel := context.WithTimeout(ctx, awaitFor)
 	defer cancel()
-	d, err := s.engine.Await(ctx)
+	d, err := s.engine.Await(held)
+	if s.forwarder.group == nil {
+		ctx = held // A leader gets as long as any read does, or the clients of a slow shard could never find it again.
+	}
 	err = cmp.Or(err, s.history.fault())
 	var early error
 	if err == nil {

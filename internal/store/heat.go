@@ -7,13 +7,14 @@ import (
 
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 // A slotCount exists only while an operator asks which slots are hot, so operations pay nothing at other times.
 type slotCount struct {
 	mu         sync.Mutex
 	operations int
-	slots      map[int]kv.HotSlot
+	slots      map[int]manage.HotSlot
 }
 
 func (c *slotCount) add(key kv.Key) {
@@ -24,18 +25,18 @@ func (c *slotCount) add(key kv.Key) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.operations++
-	c.slots[slot] = kv.HotSlot{Slot: slot, Operations: c.slots[slot].Operations + 1, Space: []byte(key.Space), Name: []byte(key.Name)}
+	c.slots[slot] = manage.HotSlot{Slot: slot, Operations: c.slots[slot].Operations + 1, Space: []byte(key.Space), Name: []byte(key.Name)}
 }
 
 // heat serves kv.OpHeat.
-func (s *server) heat(ctx context.Context, _ struct{}) (kv.Heat, error) {
-	count := &slotCount{slots: map[int]kv.HotSlot{}}
+func (s *server) heat(ctx context.Context, _ struct{}) (manage.Heat, error) {
+	count := &slotCount{slots: map[int]manage.HotSlot{}}
 	if !s.counting.CompareAndSwap(nil, count) {
-		return kv.Heat{}, errors.New("it is counting for another command")
+		return manage.Heat{}, errors.New("it is counting for another command")
 	}
-	sleep.For(ctx, kv.HeatPeriod)
+	sleep.For(ctx, manage.HeatPeriod)
 	s.counting.Store(nil)
 	count.mu.Lock()
 	defer count.mu.Unlock()
-	return kv.Heat{Operations: count.operations, Hottest: kv.Hottest(count.slots)}, ctx.Err()
+	return manage.Heat{Operations: count.operations, Hottest: manage.Hottest(count.slots)}, ctx.Err()
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/localpg"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -20,7 +21,7 @@ import (
 func (c *cluster) awaitCommits(shard int) {
 	must.Eventually(c.t, "every server has committed", func() bool {
 		roll := c.manager.CallRoll(c.t.Context(), c.shards.ID(shard), c.shards.Shards[shard])
-		return !slices.ContainsFunc(roll, func(a kv.RollAnswer) bool { return a.Clock == 0 })
+		return !slices.ContainsFunc(roll, func(a manage.RollAnswer) bool { return a.Clock == 0 })
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/store/shard"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
@@ -48,7 +49,7 @@ func TestAnUnfinishedRestoreServesNobodyAndLeavesNothing(t *testing.T) {
 	must.Pass(t, admin.Restore(t.Context(), second, c.beginGeneration))
 	wantContents(t, admin, "first", nil)
 	wantContents(t, admin, "second", want)
-	if err := admin.Reseal(t.Context(), 0, []byte("seal"), []byte("next")); !errors.Is(err, kv.ErrSealBroken) {
+	if err := admin.Reseal(t.Context(), 0, []byte("seal"), []byte("next")); !errors.Is(err, manage.ErrSealBroken) {
 		t.Errorf("a seal from before the restore gave %v", err)
 	}
 }
@@ -113,7 +114,7 @@ func TestARestoreThatAnotherHasDisplacedFails(t *testing.T) {
 		defer cancel()
 		_ = c.client(pki.Admin).Restore(ctx, rereader{bytes.NewReader(backup), cancel}, c.beginGeneration)
 	}
-	if err := c.client(pki.Admin).Restore(t.Context(), rereader{bytes.NewReader(backup), second}, c.beginGeneration); !errors.Is(err, kv.ErrRestoreDisplaced) {
+	if err := c.client(pki.Admin).Restore(t.Context(), rereader{bytes.NewReader(backup), second}, c.beginGeneration); !errors.Is(err, manage.ErrRestoreDisplaced) {
 		t.Errorf("the first restore gave %v", err)
 	}
 }
@@ -135,8 +136,8 @@ func TestARestoreThatHasOpenedOneShardCanBeRepeated(t *testing.T) {
 	conn := must.Have(pool.Get(t.Context(), second.config.Address))(t)
 	loading, loaded := mark, mark
 	loading.Stage, loaded.Stage = kv.Loading, kv.Loaded
-	must.Have(kv.OpRestore.Call(t.Context(), conn, kv.RestoreStep{To: loading, Shard: kv.Settings{Map: c.shards, Index: 1}}))(t)
-	must.Have(kv.OpRestore.Call(t.Context(), conn, kv.RestoreStep{From: loading, To: loaded}))(t)
+	must.Have(manage.OpRestore.Call(t.Context(), conn, kv.RestoreStep{To: loading, Shard: kv.Settings{Map: c.shards, Index: 1}}))(t)
+	must.Have(manage.OpRestore.Call(t.Context(), conn, kv.RestoreStep{From: loading, To: loaded}))(t)
 	maps.DeleteFunc(want, func(name, _ string) bool { return c.shards.Owner(kv.Slot(name)) == 1 })
 
 	for name := range want {

@@ -42,7 +42,7 @@ func (s *server) view(ctx context.Context, requests []*kv.Request, read func(*sh
 
 // viewAnyShard is view without the check. It is only for replies that say which shard the server holds.
 func (s *server) viewAnyShard(ctx context.Context, requests []*kv.Request, read func(*shard.View)) error {
-	ctx, cancel := context.WithTimeout(ctx, stallAfter)
+	ctx, cancel := context.WithTimeout(ctx, s.transactionLimit())
 	defer cancel()
 	return refusal(s.engine.View(ctx, func(reader engine.Reader) error {
 		v := shard.NewView(reader, requests)

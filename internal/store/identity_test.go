@@ -12,6 +12,7 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -82,7 +83,7 @@ func TestAMoveOutlastsAnAddressThatLeadsToAnotherShard(t *testing.T) {
 	}
 }
 
-func setMap(client *kv.Client, m *kv.Map) *kv.Map {
+func setMap(client *manage.Client, m *kv.Map) *kv.Map {
 	client.SetMap(m)
 	return m
 }
@@ -93,8 +94,8 @@ func TestAServerDoesNoWorkThatNamesAnotherShard(t *testing.T) {
 	c := newCluster(t)
 	servers := c.addShard(3, "")
 	aboutTheServer := []uint16{
-		uint16(kv.OpAwait), uint16(kv.OpDescribe), uint16(kv.OpFound), uint16(kv.OpSubscribe), uint16(kv.OpInspect),
-		uint16(kv.OpUsage), uint16(kv.OpHandOver), uint16(kv.OpHeat), uint16(kv.OpAvoid),
+		uint16(kv.OpAwait), uint16(kv.OpDescribe), uint16(kv.OpFound), uint16(kv.OpSubscribe), uint16(manage.OpInspect),
+		uint16(manage.OpUsage), uint16(manage.OpHandOver), uint16(manage.OpHeat), uint16(manage.OpAvoid),
 	}
 	write := kv.Request{Ticket: kv.Ticket{Client: 1}, Write: kv.Write{Key: kv.Key{Space: "s"}, Always: true, Value: []byte("stray")}}
 	listing := kv.Listing{From: write.Key}
@@ -114,8 +115,8 @@ func TestAServerDoesNoWorkThatNamesAnotherShard(t *testing.T) {
 		if via != 0 {
 			_, _ = kv.Forwarded(kv.OpAwait).Call(t.Context(), conn, struct{}{}) // A failure shows in the call.
 		}
-		if op == uint16(kv.OpSnapshot) && via == 0 {
-			stream := must.Have(kv.OpSnapshot.Open(t.Context(), conn, 0))(t)
+		if op == uint16(manage.OpSnapshot) && via == 0 {
+			stream := must.Have(manage.OpSnapshot.Open(t.Context(), conn, 0))(t)
 			defer stream.Close()
 			_, _ = stream.Write([]byte{0, 0}) // These are the client's two signals.
 			_, err := stream.Result()
@@ -137,7 +138,7 @@ func TestAServerDoesNoWorkThatNamesAnotherShard(t *testing.T) {
 				}
 				must.Eventually(t, fmt.Sprintf("operation %d for %v is refused as such", op|via, named), func() bool {
 					err := call(named, op, via)
-					if err == nil && op == uint16(kv.OpLastCommit) {
+					if err == nil && op == uint16(manage.OpLastCommit) {
 						return false // A leader that has just been elected has yet to see the rows.
 					}
 					if err == nil {
@@ -180,7 +181,7 @@ func (c *cluster) wantRollCallOnlyFromFirstShard(s *server) {
 	must.Eventually(t, "its own shard hears it", func() bool { return c.manager.CallRoll(t.Context(), c.shards.ID(0), servers)[0].Clock != 0 })
 	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond) // A refusal is taken for silence, and so is waited out.
 	defer cancel()
-	if heard := c.manager.CallRoll(ctx, c.shards.ID(1), servers)[0]; heard != (kv.RollAnswer{}) {
+	if heard := c.manager.CallRoll(ctx, c.shards.ID(1), servers)[0]; heard != (manage.RollAnswer{}) {
 		t.Errorf("another shard heard %+v, which its rows would lack", heard)
 	}
 }

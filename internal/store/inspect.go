@@ -9,6 +9,7 @@ import (
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/store/engine/postgres"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/store/shard"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -30,32 +31,32 @@ func addresses(members []replica.Member) (list []string) {
 
 // registerUpkeep offers the operations with which managers and operators inspect and restore a shard.
 func (s *server) registerUpkeep(mux *rpc.Mux) {
-	kv.OpInspect.Handle(mux, s.inspect)
-	kv.Forwarded(kv.OpInspect).Handle(mux, s.forwarder.inspect)
+	manage.OpInspect.Handle(mux, s.inspect)
+	kv.Forwarded(manage.OpInspect).Handle(mux, s.forwarder.inspect)
 	if group, ok := s.engine.(replicated); ok {
 		registerLeads(mux, group)
 	}
-	kv.OpPlanBackup.Handle(mux, func(_ context.Context, plan kv.BackupPlan) (none struct{}, _ error) {
+	manage.OpPlanBackup.Handle(mux, func(_ context.Context, plan manage.BackupPlan) (none struct{}, _ error) {
 		s.backups.plan.Store(&plan)
 		return none, nil
 	})
 	if database, ok := s.engine.(*postgres.Engine); ok {
-		kv.OpReconnect.Handle(mux, func(_ context.Context, none struct{}) (struct{}, error) {
+		manage.OpReconnect.Handle(mux, func(_ context.Context, none struct{}) (struct{}, error) {
 			database.Reconnect()
 			return none, nil
 		})
 	}
-	kv.OpTimescale.Handle(mux, s.backups.timescales.read)
-	kv.OpLendLog.Handle(mux, s.lendLog)
-	kv.OpStop.Handle(mux, s.stop)
-	kv.OpVacate.Handle(mux, s.vacate)
-	kv.OpHold.Handle(mux, s.hold)
-	kv.OpRestore.Handle(mux, s.restore)
-	kv.OpReseal.Handle(mux, func(ctx context.Context, change kv.Reseal) (replaced bool, err error) {
+	manage.OpTimescale.Handle(mux, s.backups.timescales.read)
+	manage.OpLendLog.Handle(mux, s.lendLog)
+	manage.OpStop.Handle(mux, s.stop)
+	manage.OpVacate.Handle(mux, s.vacate)
+	manage.OpHold.Handle(mux, s.hold)
+	manage.OpRestore.Handle(mux, s.restore)
+	manage.OpReseal.Handle(mux, func(ctx context.Context, change kv.Reseal) (replaced bool, err error) {
 		err = s.change(ctx, func(b *shard.Batch) { replaced = b.Reseal(change) })
 		return replaced, err
 	})
-	kv.OpClaim.Handle(mux, s.claim)
+	manage.OpClaim.Handle(mux, s.claim)
 }
 
 // claim serves kv.OpClaim.

@@ -67,7 +67,7 @@ func (s *server) list(ctx context.Context, _ uint16, request, reply []byte) ([]b
 		return nil, err
 	}
 	if len(locked) > 0 {
-		if answer.Value, err = s.reread(ctx, answer.Value, locked); err != nil {
+		if answer.Value, err = s.reread(ctx, answer.Value, locked, listing.PassesLocks); err != nil {
 			return nil, refusal(err)
 		}
 	}

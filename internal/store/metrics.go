@@ -8,6 +8,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/metrics"
 	"github.com/placewell/placewell/internal/base/pace"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 // batches counts once for each batch, so that an operation pays nothing for it.
@@ -43,7 +44,37 @@ func (b *batches) measure(p metrics.Page, kind string, waiting queue) {
 	p.Gauge("store_queued_operations", "Operations that wait for a batch.", float64(len(waiting)), "kind", kind)
 }
 
+// arrivals counts calls by what they ask for, which shows the cause of a rise in load.
+type arrivals struct {
+	gets, swaps, searches atomic.Int64
+	steps                 [len(kv.StepNames)]atomic.Int64
+}
+
+func (a *arrivals) add(r *kv.Request, op uint16) {
+	switch {
+	case r.Step != nil:
+		a.steps[r.Step.Kind].Add(1)
+	case op == kv.OpGet:
+		a.gets.Add(1)
+	default:
+		a.swaps.Add(1)
+	}
+}
+
+func (a *arrivals) measure(p metrics.Page) {
+	count := func(step string, calls *atomic.Int64) {
+		p.Counter("store_calls_total", "Calls that it was sent, by what they ask for.", float64(calls.Load()), "step", step)
+	}
+	count("get", &a.gets)
+	count("swap", &a.swaps)
+	count("find_leader", &a.searches)
+	for kind, name := range kv.StepNames {
+		count(name, &a.steps[kind])
+	}
+}
+
 func (s *server) measure(p metrics.Page) {
+	s.arrivals.measure(p)
 	s.read.measure(p, "read", s.reads)
 	s.written.measure(p, "write", s.writes)
 	p.Counter("store_guesses_total", "Writes that lost, and were answered without waiting for a commit.", float64(s.guessed.Load()))

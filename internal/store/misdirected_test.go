@@ -7,6 +7,7 @@ import (
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/localpg"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 // addUpgradedShard adds a shard of one server, and raises its format as the managers do.
@@ -20,7 +21,7 @@ func (c *cluster) addUpgradedShard(database *localpg.Server) *server {
 func (c *cluster) commitOn(s *server, shard int) {
 	misled := &kv.Map{Epoch: c.shards.Epoch, Shards: [][]string{{"s1:7410"}, {"s2:7410"}}}
 	misled.Shards[shard] = []string{s.config.Address}
-	client := kv.NewClient(s.config.Dialer, 0)
+	client := manage.NewClient(s.config.Dialer, 0)
 	defer client.Close()
 	client.SetMap(misled)
 	must.Pass(c.t, client.Configure(c.t.Context(), kv.Settings{Index: shard, Floor: 1}))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -16,7 +17,7 @@ type revisions chan uint64
 func (r revisions) Receive(revision uint64) { r <- revision }
 
 // postUntilHeard posts writes of new keys until the receiver hears of one, and checks its receipt.
-func postUntilHeard(t *testing.T, sender, receiver *kv.Client) (key kv.Key) {
+func postUntilHeard(t *testing.T, sender, receiver *manage.Client) (key kv.Key) {
 	t.Helper()
 	must.Eventually(t, "a posted write's receipt arrives", func() bool {
 		tag := rand.Uint64()
@@ -27,7 +28,7 @@ func postUntilHeard(t *testing.T, sender, receiver *kv.Client) (key kv.Key) {
 		if !ready || !sender.Post(kv.Write{Key: key, Value: []byte("posted")}, leader, posting) {
 			return false
 		}
-		revision := receiver.Inbox().Await(tag)
+		revision, _ := receiver.Inbox().Await(tag)
 		if read := must.Have(receiver.Get(t.Context(), key))(t); revision != 0 && (read.Revision != revision || string(read.Value) != "posted") {
 			t.Errorf("the receipt was for revision %d, but the shard has %+v", revision, read)
 		}

@@ -20,6 +20,7 @@ func (s subject) testQueues(t *testing.T) {
 	t.Run("a claim of large tasks is read whole", s.testLargeClaim)
 	t.Run("transactions hide and hold tasks", s.testLockedTasks)
 	t.Run("operators count, retry and drop", s.testOperator)
+	t.Run("lines", s.testLines)
 }
 
 // enqueue stores tasks with the times 1 to count, in the first and the last slot by turns.

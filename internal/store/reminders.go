@@ -11,6 +11,7 @@ import (
 	"github.com/placewell/placewell/internal/base/fanout"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/store/shard"
 )
 
@@ -22,9 +23,9 @@ const staleAfter = 2 * time.Second
 
 // reminders holds what the managers have told a server of its shard's history.
 type reminders struct {
-	latest atomic.Pointer[kv.Reminder]
+	latest atomic.Pointer[manage.Reminder]
 	// outdated is the latest reminder from before a roll call that some server did not answer.
-	outdated atomic.Pointer[kv.Reminder]
+	outdated atomic.Pointer[manage.Reminder]
 	asking   atomic.Bool
 	// expected makes the server wait for a reminder whatever its rows say, since they may have gone back.
 	// It ends when the server finds no shard in them.
@@ -50,7 +51,7 @@ func (r *reminders) leastSince(now uint64) uint64 {
 type evidence struct {
 	own     kv.Mark
 	settled uint64 // as in doubts
-	kv.Reminder
+	manage.Reminder
 	outdated bool
 	expected bool
 	// told is what clients have testified, and hearing is set while more of them may be on their way.
@@ -107,7 +108,7 @@ func (h *history) awaited(e evidence, v *shard.View) error {
 }
 
 // remind serves kv.OpRemind.
-func (h *history) remind(_ context.Context, reminder kv.Reminder) (standing kv.Standing, _ error) {
+func (h *history) remind(_ context.Context, reminder manage.Reminder) (standing manage.Standing, _ error) {
 	standing.Stopwatch = kv.Stopwatch()
 	if reminder.Since > standing.Stopwatch {
 		reminder.Since = 0 // An earlier process gave it.
@@ -134,7 +135,7 @@ func (h *history) remind(_ context.Context, reminder kv.Reminder) (standing kv.S
 }
 
 // recall serves kv.OpRecall.
-func (h *history) recall(_ context.Context, appeal kv.Appeal) (kv.Reminder, error) {
+func (h *history) recall(_ context.Context, appeal kv.Appeal) (manage.Reminder, error) {
 	reminder := h.evidence().Reminder
 	reminder.Verdict = h.doubts.relay(appeal)
 	reminder.Age = time.Duration(kv.Stopwatch() - reminder.Since)

@@ -13,6 +13,7 @@ import (
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -22,7 +23,7 @@ func (c *cluster) remind(seen kv.Mark, servers ...*server) {
 	for _, s := range servers {
 		s.stopReminders()
 		ctx, cancel := context.WithCancel(c.t.Context())
-		address, reminder := s.config.Address, kv.Reminder{Seen: seen, Lasting: true}
+		address, reminder := s.config.Address, manage.Reminder{Seen: seen, Lasting: true}
 		send := func() bool {
 			reminder.Fence = *cmp.Or(c.fence.Load(), new(kv.Mark))
 			standing, err := c.manager.Remind(ctx, address, reminder)
@@ -34,7 +35,7 @@ func (c *cluster) remind(seen kv.Mark, servers ...*server) {
 				verdict.Verdict = &kv.Verdict{Doubt: standing.Doubt}
 				_, err = c.manager.Remind(ctx, address, verdict)
 			}
-			return err == nil && c.umpire.Answer(ctx, address, standing.Bid, reminder) == nil
+			return err == nil && c.grantor.Answer(ctx, address, standing.Bid, reminder) == nil
 		}
 		for range 2 {
 			must.Eventually(c.t, "the server is reminded", send)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 func TestAGenerationBeginsInTheDatabaseToWhichTheAddressNowLeads(t *testing.T) {
@@ -18,7 +19,7 @@ func TestAGenerationBeginsInTheDatabaseToWhichTheAddressNowLeads(t *testing.T) {
 	overwrite(t, client, anyKey, "lost")
 	target.Store(copied.Address)
 
-	c.manager.Reconnect(t.Context(), new(kv.DiscoverTopology(c.shards, c.manager.Inspector(t.Context()))))
+	c.manager.Reconnect(t.Context(), new(manage.DiscoverTopology(c.shards, c.manager.Inspector(t.Context()))))
 	must.Pass(t, original.Await("SELECT count(*) = 0 FROM pg_stat_activity WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()"))
 	c.resume(0)
 	must.Eventually(t, "a write is confirmed", func() bool { return confirms(t, client, kv.RetryTimeout) })
@@ -42,7 +43,7 @@ func TestOldRowsBehindAChangedNameLoseNoConfirmedWrite(t *testing.T) {
 	c.wantStopBeforeAbsence(c.store(), anyKey)
 	target.Store(original)
 	must.Eventually(t, "the servers have returned to the original", func() bool {
-		c.manager.Reconnect(t.Context(), new(kv.DiscoverTopology(c.shards, c.manager.Inspector(t.Context()))))
+		c.manager.Reconnect(t.Context(), new(manage.DiscoverTopology(c.shards, c.manager.Inspector(t.Context()))))
 		record, err := c.store().Get(t.Context(), anyKey)
 		return err == nil && string(record.Value) == "confirmed"
 	})

@@ -20,7 +20,9 @@ const (
 	// apart for each shard of the store. After a quiet spell, roundBurst need not wait.
 	roundPerShard = 2 * time.Millisecond
 	roundBurst    = 8
-	// peerTimeout bounds a round or a question. What it cuts short is found by the hunt.
+	// roundTimeout bounds a round, which must outlast a slow shard's answers. What it cuts short is found by the hunt.
+	roundTimeout = kv.RetryTimeout
+	// peerTimeout bounds a question, or a page of the hunt.
 	peerTimeout = 3 * time.Second
 	// Every shard hunts, even if it has met no transaction, since a move or a restore can bring it locks.
 	huntEvery = kv.MaxTxnTime
@@ -84,7 +86,7 @@ func (r *resolver) take() (locks []kv.Lock) {
 func (s *server) noteTransactions(b *shard.Batch) (ended []kv.Lock) {
 	if b.Transacted {
 		s.peers.SetMap(b.Settings().Map)
-		s.lockWaits.wake(b.Freed)
+		s.lockWaits.noteFreed(b.Freed)
 	}
 	return b.Ended
 }
@@ -104,7 +106,7 @@ func (s *server) runResolver(ctx context.Context) {
 		bucket.Spend(time.Now())
 		locks := s.resolver.take()
 		rounds.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+			ctx, cancel := context.WithTimeout(ctx, roundTimeout)
 			defer cancel()
 			_ = kv.Conclude(ctx, s.peers, locks) // The hunt finds what this leaves.
 			s.resolver.end(locks)

@@ -8,9 +8,10 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/store/archive"
+	"github.com/placewell/placewell/internal/store/backup/archive"
+	"github.com/placewell/placewell/internal/store/backup/restore"
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/store/restore"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -20,7 +21,7 @@ func TestARestoreFromATargetThatGetsNoMoreStopsNoShard(t *testing.T) {
 	c.addShard(1, "")
 	a, r := c.startBackup(c.backupDirectory()), &rounds{t: t, client: c.client(pki.Process)}
 	order := restore.Store{At: a.awaitShipped(), Replace: true}
-	var target kv.BackupTarget
+	var target manage.BackupTarget
 	must.Eventually(t, "the target is copied while no upload renames a file", func() bool {
 		target.Location = t.TempDir()
 		return os.CopyFS(target.Location, os.DirFS(a.plan.Target.Location)) == nil

@@ -11,6 +11,7 @@ import (
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/localpg"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -127,7 +128,7 @@ func TestARestoreNeedsNoRestartOfTheServersOfAnEmptiedDatabase(t *testing.T) {
 	c.useKeysToLose(time.Second)
 	must.Pass(t, database.Exec(lockShard+"TRUNCATE placewell_rows"))
 	must.Eventually(t, "every server has seen the shard empty", func() bool {
-		return !slices.ContainsFunc(c.manager.CallRoll(t.Context(), c.shards.ID(0), c.shards.Shards[0]), func(a kv.RollAnswer) bool { return a.Clock != 0 })
+		return !slices.ContainsFunc(c.manager.CallRoll(t.Context(), c.shards.ID(0), c.shards.Shards[0]), func(a manage.RollAnswer) bool { return a.Clock != 0 })
 	})
 	must.Pass(t, admin.Restore(t.Context(), bytes.NewReader(backup.Bytes()), c.beginGeneration))
 	c.awaitCommits(0)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/store/backup/backupfile"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
@@ -103,7 +104,7 @@ func TestBackupAndRestore(t *testing.T) {
 			fresh.addShard(1, database)
 			fresh.addShard(1, "")
 			admin := fresh.client(pki.Admin)
-			if err := admin.Restore(t.Context(), bytes.NewReader(backup.Bytes()[:backup.Len()-1]), fresh.beginGeneration); !errors.Is(err, kv.ErrBadBackup) {
+			if err := admin.Restore(t.Context(), bytes.NewReader(backup.Bytes()[:backup.Len()-1]), fresh.beginGeneration); !errors.Is(err, backupfile.ErrBadBackup) {
 				t.Errorf("a backup without its end gave %v", err)
 			}
 			wantContents(t, admin, "a", nil)

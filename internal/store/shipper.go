@@ -12,9 +12,10 @@ import (
 
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/replica"
-	"github.com/placewell/placewell/internal/store/archive"
+	"github.com/placewell/placewell/internal/store/backup/archive"
 	"github.com/placewell/placewell/internal/store/engine/embedded"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/store/shard"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
@@ -39,15 +40,15 @@ type backups struct {
 
 // A latestPlan is nil until a manager has given one.
 type latestPlan struct {
-	atomic.Pointer[kv.BackupPlan]
+	atomic.Pointer[manage.BackupPlan]
 	// repeats counts the times that managers have given any.
 	repeats atomic.Uint64
 	// last is the last that they gave, even if it was ignored.
-	last atomic.Pointer[kv.BackupPlan]
+	last atomic.Pointer[manage.BackupPlan]
 }
 
 // Store ignores an order that is older than the one it has, as from managers that have gone back in time.
-func (l *latestPlan) Store(plan *kv.BackupPlan) {
+func (l *latestPlan) Store(plan *manage.BackupPlan) {
 	l.last.Store(plan)
 	l.repeats.Add(1)
 	for old := l.Load(); old == nil || plan.Given >= old.Given; old = l.Load() {
@@ -63,7 +64,7 @@ func (l *latestPlan) Store(plan *kv.BackupPlan) {
 type shipper struct {
 	*server
 	group   *replica.Group
-	plan    kv.BackupPlan
+	plan    manage.BackupPlan
 	archive *archive.Archive
 	owner   archive.Owner
 	tenant  archive.Tenant

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/sleep"
-	"github.com/placewell/placewell/internal/store/archive"
+	"github.com/placewell/placewell/internal/store/backup/archive"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/shard"
 )

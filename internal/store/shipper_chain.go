@@ -10,7 +10,7 @@ import (
 	"slices"
 
 	"github.com/placewell/placewell/internal/replica"
-	"github.com/placewell/placewell/internal/store/archive"
+	"github.com/placewell/placewell/internal/store/backup/archive"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/store/engine/embedded"
-	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 // A replica that began from a copy of the state has no log from before that. If it leads, it ships what the others have kept.
@@ -39,14 +39,14 @@ func (s *shipper) commands(ctx context.Context, after uint64) (commands [][]byte
 }
 
 // borrow fails if no replica gives the log, and some did not say that they lack it.
-func (s *shipper) borrow(ctx context.Context, after uint64) (none kv.LentLog, failure error) {
+func (s *shipper) borrow(ctx context.Context, after uint64) (none manage.LentLog, failure error) {
 	status, _ := s.group.Status()
 	for _, address := range addresses(status.Members) {
 		if address == status.Address {
 			continue
 		}
 		asking, cancel := context.WithTimeout(ctx, lendWithin)
-		lent, err := s.peers.BorrowLog(asking, address, kv.LogWanted{Group: status.Group, Term: status.Term, After: after})
+		lent, err := s.peers.BorrowLog(asking, address, manage.LogWanted{Group: status.Group, Term: status.Term, After: after})
 		cancel()
 		if err != nil {
 			failure = err
@@ -58,7 +58,7 @@ func (s *shipper) borrow(ctx context.Context, after uint64) (none kv.LentLog, fa
 }
 
 // lendLog serves kv.OpLendLog.
-func (s *server) lendLog(_ context.Context, wanted kv.LogWanted) (lent kv.LentLog, err error) {
+func (s *server) lendLog(_ context.Context, wanted manage.LogWanted) (lent manage.LentLog, err error) {
 	engine, ok := s.engine.(*embedded.Engine)
 	if !ok {
 		return lent, nil
@@ -68,7 +68,7 @@ func (s *server) lendLog(_ context.Context, wanted kv.LogWanted) (lent kv.LentLo
 	}
 	lent.Commands, lent.Last, err = engine.Group().Commands(wanted.After)
 	if errors.Is(err, replica.ErrTrimmed) {
-		return kv.LentLog{}, nil
+		return manage.LentLog{}, nil
 	}
 	return lent, err
 }

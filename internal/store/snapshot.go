@@ -13,6 +13,7 @@ import (
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/engine"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/store/shard"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -39,10 +40,10 @@ func (s *server) snapshot(ctx context.Context, pause time.Duration) (none struct
 		return none, refusal(err)
 	}
 	defer snapshot.end(nil)
-	if err := cmp.Or(kv.Signal(stream), kv.AwaitSignal(stream)); err != nil {
+	if err := cmp.Or(manage.Signal(stream), manage.AwaitSignal(stream)); err != nil {
 		return none, err
 	}
-	if err := s.pinWhilePaused(snapshot, stream, min(pause, kv.MaxPause)); err != nil {
+	if err := s.pinWhilePaused(snapshot, stream, min(pause, manage.MaxPause)); err != nil {
 		return none, err
 	}
 	v, out := shard.NewView(snapshot, nil), cbor.NewEncoder(stream)
@@ -68,7 +69,7 @@ func (s *server) pinWhilePaused(snapshot *leasedSnapshot, stream io.ReadWriter, 
 				failure = errNewGeneration
 				return
 			}
-			ctx, cancel := context.WithTimeoutCause(snapshot.ctx, cmp.Or(limit, kv.MaxPause), errPauseOver)
+			ctx, cancel := context.WithTimeoutCause(snapshot.ctx, cmp.Or(limit, manage.MaxPause), errPauseOver)
 			defer cancel()
 			if failure = snapshot.use(func() error { return snapshot.inner.Pin(ctx) }); failure != nil {
 				return
@@ -91,7 +92,7 @@ func (s *server) pinWhilePaused(snapshot *leasedSnapshot, stream io.ReadWriter, 
 		}
 		ended <- nil
 	}
-	if err := cmp.Or(kv.Signal(stream), kv.AwaitSignal(stream)); err != nil {
+	if err := cmp.Or(manage.Signal(stream), manage.AwaitSignal(stream)); err != nil {
 		return err
 	}
 	close(resumed)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 func TestALeaderThatWasPausedNeedsANewReminder(t *testing.T) {
@@ -20,8 +21,8 @@ func TestALeaderThatWasPausedNeedsANewReminder(t *testing.T) {
 func TestAnUndatedReminderDoesNotUndoALaterOne(t *testing.T) {
 	var h history
 	later := kv.Mark{Shard: 1, Clock: 1, Time: 2}
-	must.Have(h.remind(t.Context(), kv.Reminder{Seen: later, Since: kv.Stopwatch()}))(t)
-	must.Have(h.remind(t.Context(), kv.Reminder{Seen: kv.Mark{Shard: 1, Clock: 1, Time: 1}}))(t)
+	must.Have(h.remind(t.Context(), manage.Reminder{Seen: later, Since: kv.Stopwatch()}))(t)
+	must.Have(h.remind(t.Context(), manage.Reminder{Seen: kv.Mark{Shard: 1, Clock: 1, Time: 1}}))(t)
 	if got := h.evidence().Seen; got != later {
 		t.Errorf("the rows are checked against %+v", got)
 	}

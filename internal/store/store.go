@@ -26,6 +26,7 @@ import (
 	"github.com/placewell/placewell/internal/store/engine/embedded"
 	"github.com/placewell/placewell/internal/store/engine/postgres"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/profiling"
 	"github.com/placewell/placewell/internal/transport/rpc"
@@ -68,13 +69,14 @@ type Config struct {
 
 type server struct {
 	engine        engine.Engine
-	peers         *kv.Client // reaches other shards
+	peers         *manage.Client // reaches other shards
 	log           *slog.Logger
 	reads, writes queue
 	read, written batches
 	readLimit     batchLimit
 	writeLimit    batchLimit
 	guessed       atomic.Int64
+	arrivals      arrivals
 	keyTurns      keyTurns
 	lockWaits     lockWaits
 	resolver      resolver
@@ -113,11 +115,11 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	s := &server{
-		engine: storage, peers: kv.NewClient(config.Dialer, rand.Uint64()), log: config.Logger, relay: relay,
+		engine: storage, peers: manage.NewClient(config.Dialer, rand.Uint64()), log: config.Logger, relay: relay,
 		reads: make(queue, maxQueued), writes: make(queue, maxQueued), giving: make(chan struct{}, 1),
 	}
 	s.keyTurns = keyTurns{submit: s.writes.add, lines: map[kv.Key]*turnQueue{}}
-	s.lockWaits = lockWaits{submit: s.writes.add, unblock: s.unblock, queues: map[kv.Key][]*job{}, reserved: map[kv.Key]reservation{}}
+	s.lockWaits = lockWaits{submit: s.writes.add, unblock: s.unblock, queues: map[kv.Key]*lockQueue{}, reserved: map[kv.Key]reservation{}}
 	s.resolver.due = make(chan struct{}, 1)
 	s.backups.cluster, s.backups.vacate = config.Credential.Cluster(), config.Vacate
 	s.history.dir = dir

@@ -6,6 +6,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/store/shard"
 )
 
@@ -17,7 +18,7 @@ var (
 	errLapsed   = outcome.Unknown("this server's lease on its database ended during the commit")
 )
 
-// A tenure is a server's unbroken use of one PostgreSQL database; see kv.Umpire. Its times are readings of kv.Stopwatch.
+// A tenure is a server's unbroken use of one PostgreSQL database; see kv.Grantor. Its times are readings of kv.Stopwatch.
 type tenure struct {
 	mu       sync.Mutex
 	shard    kv.ShardID
@@ -45,34 +46,34 @@ func (t *tenure) turnTo(id kv.ShardID, database uint64) {
 	defer t.mu.Unlock()
 	if t.read = kv.Stopwatch(); id != t.shard || database != t.database {
 		t.shard, t.database, t.began, t.leasedTo = id, database, t.read, 0
-		t.bidsFrom = t.began + uint64(kv.DatabaseLeaseOver)
+		t.bidsFrom = t.began + uint64(manage.DatabaseLeaseOver)
 	}
 }
 
 // ask returns a bid for a roll call.
-func (t *tenure) ask() kv.Bid {
+func (t *tenure) ask() manage.Bid {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return kv.Bid{Shard: t.shard, Database: t.database, Stopwatch: kv.Stopwatch()}
+	return manage.Bid{Shard: t.shard, Database: t.database, Stopwatch: kv.Stopwatch()}
 }
 
 // askManagers returns a bid for the leading manager, or none. One for a silent database would keep the others from its successor.
-func (t *tenure) askManagers() kv.Bid {
+func (t *tenure) askManagers() manage.Bid {
 	bid := t.ask()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if bid.Database == 0 || bid.Shard == kv.Unnamed || bid.Stopwatch < t.bidsFrom || bid.Stopwatch > t.read+uint64(kv.DatabaseLease) {
-		return kv.Bid{}
+	if bid.Database == 0 || bid.Shard == kv.Unnamed || bid.Stopwatch < t.bidsFrom || bid.Stopwatch > t.read+uint64(manage.DatabaseLease) {
+		return manage.Bid{}
 	}
 	return bid
 }
 
 // extend takes a bid that has been granted. One of an earlier tenure or process counts for nothing.
-func (t *tenure) extend(granted kv.Bid) {
+func (t *tenure) extend(granted manage.Bid) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if granted.Database == t.database && t.began <= granted.Stopwatch && granted.Stopwatch <= kv.Stopwatch() {
-		t.bidsFrom, t.leasedTo = 0, max(t.leasedTo, granted.Stopwatch+uint64(kv.DatabaseLease))
+		t.bidsFrom, t.leasedTo = 0, max(t.leasedTo, granted.Stopwatch+uint64(manage.DatabaseLease))
 	}
 }
 

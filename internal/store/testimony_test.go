@@ -12,6 +12,7 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -119,7 +120,7 @@ func TestAnIdleClientTestifiesThoughNothingClosesItsConnection(t *testing.T) {
 		conn.Conn, err = new(net.Dialer).DialContext(ctx, network, address)
 		return conn, err
 	}
-	writer := kv.NewClient(dialer, 1)
+	writer := manage.NewClient(dialer, 1)
 	defer writer.Close()
 	writer.SetMap(c.shards)
 	overwrite(t, writer, anyKey, "confirmed")
@@ -133,7 +134,7 @@ func TestAWitnessThatWasCutOffStopsTheShardWhenItReturns(t *testing.T) {
 	const witnessHost = "127.0.7.200"
 	c := newCluster(t)
 	_, rewind := c.addCopiedShard()
-	writer := kv.NewClient(c.dialer(pki.Process, witnessHost), 1)
+	writer := manage.NewClient(c.dialer(pki.Process, witnessHost), 1)
 	defer writer.Close()
 	writer.SetMap(c.shards)
 	overwrite(t, writer, anyKey, "confirmed")

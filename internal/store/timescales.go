@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 // A restore keeps the commits up to one instant. It keeps no later request without an earlier one only if the shards
@@ -92,13 +93,13 @@ type timescales struct {
 }
 
 // read serves kv.OpTimescale.
-func (t *timescales) read(context.Context, struct{}) (kv.TimescaleReading, error) {
+func (t *timescales) read(context.Context, struct{}) (manage.TimescaleReading, error) {
 	before, host, now := monotonicMicros(), kv.InstantOf(time.Now()), monotonicMicros()
 	return t.readAt(host, now, now-before), nil
 }
 
 // readAt is given the host's clock as it was at most a lag before a monotonic time. A server that dates no commits keeps to that clock.
-func (t *timescales) readAt(host kv.Instant, now, lag int64) kv.TimescaleReading {
+func (t *timescales) readAt(host kv.Instant, now, lag int64) manage.TimescaleReading {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	leads := t.dated != 0 && now-t.dated < heardWithin
@@ -106,7 +107,7 @@ func (t *timescales) readAt(host kv.Instant, now, lag int64) kv.TimescaleReading
 	if t.name == "" || strays && !leads {
 		t.begin(host, now, false)
 	}
-	return kv.TimescaleReading{Name: t.name, Time: kv.Instant(t.own.least + t.own.ticks(now)), Slow: t.own.slow}
+	return manage.TimescaleReading{Name: t.name, Time: kv.Instant(t.own.least + t.own.ticks(now)), Slow: t.own.slow}
 }
 
 // begin needs t.mu.
@@ -117,7 +118,7 @@ func (t *timescales) begin(instant kv.Instant, monotonic int64, slow bool) {
 }
 
 // A timescaleReader asks a server to read its timescale.
-type timescaleReader func(ctx context.Context, address string) (kv.TimescaleReading, error)
+type timescaleReader func(ctx context.Context, address string) (manage.TimescaleReading, error)
 
 // mustRead reports whether the timescales are due to be read again, which the caller must then see to.
 func (t *timescales) mustRead(now int64) bool {
@@ -151,7 +152,7 @@ func (t *timescales) readAll(ctx context.Context, read timescaleReader, shards *
 }
 
 // note takes a reading that was made between two monotonic times.
-func (t *timescales) note(reading kv.TimescaleReading, sent, received int64) {
+func (t *timescales) note(reading manage.TimescaleReading, sent, received int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	bounds := timescale{slow: reading.Slow}

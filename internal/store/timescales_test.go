@@ -9,8 +9,9 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/store/archive"
+	"github.com/placewell/placewell/internal/store/backup/archive"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 // These tests run the timescales of some shards on simulated clocks, and ask a real archive which instants it offers.
@@ -180,7 +181,7 @@ func (w *simulatedStore) read(by, of *simulatedShard, server *simulatedServer) {
 
 // catalog puts the shards' agreements in an archive, in which every shard has every instant.
 func (w *simulatedStore) catalog(t *testing.T) archive.Catalog {
-	a, empty := must.Have(archive.Open(kv.BackupTarget{Location: t.TempDir()}))(t), t.TempDir()
+	a, empty := must.Have(archive.Open(manage.BackupTarget{Location: t.TempDir()}))(t), t.TempDir()
 	must.Pass(t, a.Claim(t.Context(), archive.Owner{}))
 	for i, s := range w.shards {
 		chain := archive.ChainName(kv.Settings{Map: new(kv.Map), Index: i}, 1, 1)

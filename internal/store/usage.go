@@ -8,7 +8,7 @@ import (
 	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/base/cores"
 	"github.com/placewell/placewell/internal/base/sleep"
-	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -23,22 +23,22 @@ const (
 
 // registerLeads offers the operations with which the managers place an embedded shard's lead.
 func registerLeads(mux *rpc.Mux, group replicated) {
-	kv.OpUsage.Handle(mux, func(ctx context.Context, _ struct{}) (kv.Usage, error) {
+	manage.OpUsage.Handle(mux, func(ctx context.Context, _ struct{}) (manage.Usage, error) {
 		usage := measureUsage(ctx)
 		status := group.Status()
 		usage.Leading, usage.CanLead, usage.RoundTrip = status.Leading, status.Waiting == "", status.RoundTrip
 		return usage, ctx.Err()
 	})
-	kv.OpHandOver.Handle(mux, func(_ context.Context, successor string) (none struct{}, _ error) {
+	manage.OpHandOver.Handle(mux, func(_ context.Context, successor string) (none struct{}, _ error) {
 		return none, group.HandOver(successor)
 	})
-	kv.OpAvoid.Handle(mux, func(_ context.Context, followers []string) (none struct{}, _ error) {
+	manage.OpAvoid.Handle(mux, func(_ context.Context, followers []string) (none struct{}, _ error) {
 		return none, group.Avoid(followers)
 	})
 }
 
-func measureUsage(ctx context.Context) kv.Usage {
-	const probes = kv.UsagePeriod / probeEvery
+func measureUsage(ctx context.Context) manage.Usage {
+	const probes = manage.UsagePeriod / probeEvery
 	began, ticks, used := time.Now(), cores.Read(), clock.ProcessCPU()
 	late := 0
 	for probe := range probes {
@@ -47,7 +47,7 @@ func measureUsage(ctx context.Context) kv.Usage {
 			late++
 		}
 	}
-	return kv.Usage{
+	return manage.Usage{
 		Cores: runtime.NumCPU(), Busy: 1 - cores.Read().IdleSince(ticks),
 		Own: float64(clock.ProcessCPU()-used) / float64(time.Since(began)), Stalled: float64(late) / float64(probes),
 	}

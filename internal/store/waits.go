@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sort"
@@ -18,6 +19,9 @@ import (
 const (
 	// askEvery is how often a server asks about the locks that a job waits for. Most are resolved unasked before that.
 	askEvery = kv.WoundAfter / 2
+	// While nothing changes at a key, each pause between questions is half as long as that has lasted, up to longestAskPause.
+	// A slow shard keeps many locks on the others, and asking frees none of those.
+	longestAskPause = 250 * time.Millisecond
 	// maxWait is how long a job waits for a lock. Its client then sends it again, unless it has given up.
 	maxWait = 100 * time.Millisecond
 	// wakeAtOnce is how many jobs a resolution wakes. Each that gets through wakes as many again, so a
@@ -41,7 +45,38 @@ type lockWaits struct {
 	watchers sync.WaitGroup
 
 	mu     sync.Mutex
-	queues map[kv.Key][]*job // Each has a watcher, even while it is empty.
+	queues map[kv.Key]*lockQueue // Each has a watcher, even while it is empty.
+}
+
+// A lockQueue has the jobs that wait for one key. It outlasts their visits of maxWait, so that it knows how long they have waited.
+type lockQueue struct {
+	jobs []*job
+	// joined has when each transaction first came, since the key was last freed.
+	joined map[kv.Txn]time.Time
+	// changed is when the key was last freed, or another transaction came. Only that can begin a deadlock here.
+	changed time.Time
+	// asked is when the last question began, and used is when it last had a job.
+	asked, used time.Time
+}
+
+func (q *lockQueue) insert(j *job) {
+	t := j.request.Txn()
+	if _, known := q.joined[t]; !known { // All that are no transaction's count as one.
+		q.joined[t], q.changed = time.Now(), time.Now()
+	}
+	at := sort.Search(len(q.jobs), func(i int) bool { return q.jobs[i].request.Txn().Compare(t) > 0 })
+	q.jobs, q.used = slices.Insert(q.jobs, at, j), time.Now()
+}
+
+// waiters returns the transactions that have waited long.
+func (q *lockQueue) waiters() (waiters []kv.Txn) {
+	for _, j := range q.jobs {
+		t := j.request.Txn()
+		if joined, known := q.joined[t]; time.Since(j.blockedAt) >= kv.WoundAfter || known && time.Since(joined) >= kv.WoundAfter {
+			waiters = append(waiters, t)
+		}
+	}
+	return waiters
 }
 
 // answer has a batch of writes answer j.
@@ -120,12 +155,24 @@ func (w *lockWaits) add(ctx context.Context, j *job) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	key := j.request.Key
-	if _, watched := w.queues[key]; !watched {
+	if w.queues[key] == nil {
+		w.queues[key] = &lockQueue{joined: map[kv.Txn]time.Time{}}
 		w.watchers.Go(func() { w.watch(ctx, key) })
 	}
-	jobs := w.queues[key]
-	at := sort.Search(len(jobs), func(i int) bool { return jobs[i].request.Txn().Compare(j.request.Txn()) > 0 })
-	w.queues[key] = slices.Insert(jobs, at, j)
+	w.queues[key].insert(j)
+}
+
+// noteFreed is told of keys that have lost a lock, or let a job through.
+func (w *lockWaits) noteFreed(keys []kv.Key) {
+	w.mu.Lock()
+	for _, key := range keys {
+		if q := w.queues[key]; q != nil {
+			clear(q.joined)
+			q.changed = time.Now()
+		}
+	}
+	w.mu.Unlock()
+	w.wake(keys)
 }
 
 // wake submits the first jobs that wait for the given keys.
@@ -133,9 +180,9 @@ func (w *lockWaits) wake(keys []kv.Key) {
 	var woken []*job
 	w.mu.Lock()
 	for _, key := range keys {
-		if jobs := w.queues[key]; len(jobs) > 0 {
-			first := min(len(jobs), wakeAtOnce)
-			woken, w.queues[key] = append(woken, jobs[:first]...), jobs[first:]
+		if q := w.queues[key]; q != nil {
+			first := min(len(q.jobs), wakeAtOnce)
+			woken, q.jobs = append(woken, q.jobs[:first]...), q.jobs[first:]
 		}
 	}
 	w.mu.Unlock()
@@ -148,8 +195,8 @@ func (w *lockWaits) wake(keys []kv.Key) {
 func (w *lockWaits) take(key kv.Key, chosen func(*job) bool) (taken []*job) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if jobs := w.queues[key]; len(jobs) > 0 {
-		w.queues[key] = slices.DeleteFunc(jobs, func(j *job) bool {
+	if q := w.queues[key]; q != nil {
+		q.jobs = slices.DeleteFunc(q.jobs, func(j *job) bool {
 			if !chosen(j) {
 				return false
 			}
@@ -160,17 +207,17 @@ func (w *lockWaits) take(key kv.Key, chosen func(*job) bool) (taken []*job) {
 	return taken
 }
 
-// watch looks after a key's queue until that is empty. A deciding shard may be slow or
+// watch looks after a key's queue until that has been empty for a while. A deciding shard may be slow or
 // down, so the questions to it, one at a time, do not delay the jobs whose time is up.
 func (w *lockWaits) watch(ctx context.Context, key kv.Key) {
 	var asking atomic.Bool
 	for {
 		closing := !sleep.For(ctx, askEvery)
-		waiters, empty := w.review(key)
-		if empty {
+		if w.dropIfUnused(key, closing) {
 			return
 		}
-		if !asking.Swap(true) {
+		if waiters, due := w.startQuestion(key, asking.Load()); due {
+			asking.Store(true)
 			w.watchers.Go(func() {
 				defer asking.Store(false)
 				w.endAborted(key, w.unblock(ctx, key, waiters))
@@ -186,20 +233,28 @@ func (w *lockWaits) watch(ctx context.Context, key kv.Key) {
 	}
 }
 
-// review returns the transactions that have waited long for a key. It deletes a queue that is empty.
-func (w *lockWaits) review(key kv.Key) (waiters []kv.Txn, empty bool) {
+func (w *lockWaits) dropIfUnused(key kv.Key, closing bool) (dropped bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	jobs := w.queues[key]
-	if len(jobs) == 0 {
+	q := w.queues[key]
+	if len(q.jobs) > 0 {
+		q.used = time.Now()
+	} else if dropped = closing || time.Since(q.used) >= maxWait; dropped {
 		delete(w.queues, key)
 	}
-	for _, j := range jobs {
-		if time.Since(j.blockedAt) >= kv.WoundAfter {
-			waiters = append(waiters, j.request.Txn())
-		}
+	return dropped
+}
+
+// startQuestion reports whether it is time to ask about a key's locks, and if so returns its waiters.
+func (w *lockWaits) startQuestion(key kv.Key, asking bool) (waiters []kv.Txn, due bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	q := w.queues[key]
+	if asking || len(q.jobs) == 0 || time.Since(q.asked) < min(q.asked.Sub(q.changed)/2, longestAskPause) {
+		return nil, false
 	}
-	return waiters, len(jobs) == 0
+	q.asked = time.Now()
+	return q.waiters(), true
 }
 
 func (w *lockWaits) endAborted(key kv.Key, aborted []kv.Txn) {
@@ -210,7 +265,7 @@ func (w *lockWaits) endAborted(key kv.Key, aborted []kv.Txn) {
 }
 
 // reread has a page wait for the intents among its records, as so many reads would.
-func (s *server) reread(ctx context.Context, encoded []byte, locked []kv.Key) ([]byte, error) {
+func (s *server) reread(ctx context.Context, encoded []byte, locked []kv.Key, passesLocks bool) ([]byte, error) {
 	var page kv.Page
 	if err := page.Parse(encoded); err != nil {
 		return nil, err
@@ -222,7 +277,9 @@ func (s *server) reread(ctx context.Context, encoded []byte, locked []kv.Key) ([
 	}
 	err := page.Reread(locked, func(key kv.Key) (kv.Record, error) {
 		j := reads[key]
-		<-j.done
+		if <-j.done; passesLocks && errors.Is(j.err, kv.ErrBlocked) {
+			return kv.ReadPast(ctx, s.peers, key)
+		}
 		return j.answer.Record, cmp.Or(j.err, j.answer.Status.Err())
 	})
 	return page.Append(nil), err

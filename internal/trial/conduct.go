@@ -103,7 +103,7 @@ func (c *Conductor) Run(ctx context.Context) (*report.Report, error) {
 		return nil, context.Cause(ctx)
 	}
 	t := &s.timeline
-	t.Origin = time.Now().Add(leadTime)
+	t.Origin, t.End = time.Now().Add(leadTime), s.workload.Duration()
 	s.client.Origin = t.Origin
 	urls := c.Via
 	if len(urls) == 0 {
@@ -218,8 +218,8 @@ func (c *Conductor) conclude(ctx context.Context, s *stage) (*report.Report, err
 
 // Load joins the conductor at HOST:PORT, sends this host's share of the traffic,
 // and hands in its evidence. If historyPath is set, it writes a history there.
-// Faults is as in check.Collector.
-func Load(ctx context.Context, conductor, historyPath string, faults func() []history.Fault, out io.Writer) (err error) {
+// If via has URLs, the traffic goes to those. Faults is as in check.Collector.
+func Load(ctx context.Context, conductor, historyPath string, via []string, faults func() []history.Fault, out io.Writer) (err error) {
 	s := &sender{console: &console{out: out}}
 	if historyPath != "" {
 		if s.history, err = history.Create(historyPath); err != nil {
@@ -233,6 +233,9 @@ func Load(ctx context.Context, conductor, historyPath string, faults func() []hi
 	}
 	if s.workload, err = p.Workload(); err != nil {
 		return err
+	}
+	if len(via) > 0 {
+		p.Gateways = via
 	}
 	if s.client, err = load.NewClient(p.Gateways); err != nil {
 		return err

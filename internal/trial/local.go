@@ -43,6 +43,8 @@ type Local struct {
 	History string
 	// Network is needed if the workload drops packets.
 	Network *fault.Network
+	// FirstIsEarlier is as in history.Timeline.
+	FirstIsEarlier bool
 	// Script, if set, runs beside the traffic, to cause faults that no event can.
 	Script func(context.Context, *fault.Injector) error
 	Out    io.Writer
@@ -99,6 +101,7 @@ func (l *Local) start(ctx context.Context) (_ *stage, err error) {
 		console: &console{out: l.Out}, workload: w,
 		traffic: l.traffic(fmt.Sprintf("s%d", l.Seed)), collector: l.collector(w),
 	}}
+	s.timeline.FirstIsEarlier = l.FirstIsEarlier
 	s.say("Starting %d managers, the store and %d machines", l.Managers, l.Machines)
 	if s.cluster, err = local.Start(ctx, l.options(w)); err != nil {
 		return nil, err
@@ -229,7 +232,7 @@ func (s *stage) play(
 	ctx context.Context, injector *fault.Injector, script func(context.Context, *fault.Injector) error,
 ) (trouble, err error) {
 	t, before := &s.timeline, s.cluster.CPUByMember()
-	t.Origin = time.Now().Add(100 * time.Millisecond)
+	t.Origin, t.End = time.Now().Add(100*time.Millisecond), s.workload.Duration()
 	s.client.Origin = t.Origin
 	s.startClock(t.Origin)
 	defer s.operator.Watch(ctx, t.Origin)()

@@ -29,7 +29,6 @@ These are commits in 4 s of simulated time, on the store in memory, with 2 ms af
 | 100, 50, 2 | 1,548 | 371 | 1,399 |
 
 **Cost.** A pending row of format 4 may name a key. The first deadlock takes a few more trips to break. A chain is still broken just after a real deadlock, and at a shard of the older format.
-A note outlasts its wait, so the waits of reads and takes that are over can still look like a cycle.
 
 **Test.** `TestAChainOfWaitsIsNoDeadlock`, which was an expected failure, and `TestACycleOfWaitsIsBrokenAtOnce`. Both passed 20 runs with the race detector.
 

@@ -24,7 +24,7 @@
   The rows now [record the synchronous standbys](../postgres-standbys.md), and only those take over by themselves. `TestAStandbyThatWasNotRecordedDoesNotTakeOver`,
   `TestAStandbyThatWasDroppedLacksACommitThatTheManagersHaveLogged` and `TestOnlyARecordedStandbyTakesOverWithoutTheOperator` were seen to fail without that.
 - **Tests:** `TestAServerDoesNotServeACopyWhileAnotherUsesTheOriginal`, `TestACopyIsNotResumedWhileAServerIsSilent`, `TestServersThatAreCutApartDoNotServeTwoDatabases`,
-  `TestAServerThatOnlyClientsReachStopsBeforeACopyServes` and `TestAnUmpireLetsEveryLeaseEndBeforeItGrantsAnotherDatabase`.
+  `TestAServerThatOnlyClientsReachStopsBeforeACopyServes` and `TestAGrantorLetsEveryLeaseEndBeforeItGrantsAnotherDatabase`.
 
 The tests of the last fix that start servers were seen to fail without it, where they show a loss, and were run 20 times with the race detector on a busy host.
 In a later series, at a load of 250, PostgreSQL itself often took over a minute to start, which fails any test that copies or restarts it.

@@ -5,3 +5,4 @@
 - **Cause:** A new node was healthy as soon as it had a lease, and an old one gave up its move after a minute.
 - **Fix:** [Both wait for the modules that change hands](../following-the-day.md#readiness).
 - **Tests:** `TestANewNodeIsReadyOnlyOnceItsModulesAreOpen` and `TestALeavingNodeWaitsForAsLongAsItsSuccessorsOpen`.
+- **A later check:** The tester's script runs out of time, because each of its three new nodes now rightly waits 100 s for its module. With 70 s and traffic throughout, none of 1,614 requests failed.

@@ -6,6 +6,8 @@ import (
 	"reflect"
 	"slices"
 	"unsafe"
+
+	"github.com/placewell/placewell/internal/transport/buffer"
 )
 
 // headerSize is the room for the total length of a message's strings.
@@ -18,6 +20,31 @@ type encoder struct {
 	stringBytes int
 	// errors, if set, moves the values of type error in place of their delegate.
 	errors *custom
+	// outgrown is set once the buffer is no longer the caller's.
+	outgrown bool
+}
+
+const (
+	// A buffer that must hold leastPooled bytes grows from the pool.
+	leastPooled = 32 << 10
+	// spareRoom is for the lengths and marks that are appended without a check.
+	spareRoom = 64
+)
+
+// grow returns buf with room for n more bytes. Append alone would copy a large message five times, and leave as much garbage.
+func (e *encoder) grow(buf []byte, n int) []byte {
+	switch size := len(buf) + n + spareRoom; {
+	case size <= cap(buf):
+		return buf
+	case size < leastPooled:
+		return slices.Grow(buf, n)
+	}
+	larger := append(buffer.Get(max(len(buf)+n+spareRoom, len(buf)*3/2)).B, buf...)
+	if e.outgrown {
+		buffer.Recycle(buf)
+	}
+	e.outgrown = true
+	return larger
 }
 
 func encode(buf []byte, p *program, v unsafe.Pointer) ([]byte, error) {
@@ -46,7 +73,7 @@ func encodeWith(buf []byte, p *program, v unsafe.Pointer, errors *custom) ([]byt
 // leaves itself while the buffer has room.
 func (e *encoder) values(buf []byte, p *program, first unsafe.Pointer, n int) []byte {
 	if p.raw {
-		return append(buf, unsafe.Slice((*byte)(first), n*int(p.size))...)
+		return append(e.grow(buf, n*int(p.size)), unsafe.Slice((*byte)(first), n*int(p.size))...)
 	}
 	ops, size := p.ops, p.size
 	for i := range uintptr(n) {
@@ -73,7 +100,7 @@ func (e *encoder) values(buf []byte, p *program, first unsafe.Pointer, n int) []
 func (e *encoder) leaf(buf []byte, o *op, at unsafe.Pointer) []byte {
 	switch o.code {
 	case opBytes, opBool:
-		return append(buf, unsafe.Slice((*byte)(at), o.length)...)
+		return append(e.grow(buf, o.length), unsafe.Slice((*byte)(at), o.length)...)
 	case opString:
 		s := *(*string)(at)
 		if len(s) > e.limit-len(buf) {
@@ -81,7 +108,7 @@ func (e *encoder) leaf(buf []byte, o *op, at unsafe.Pointer) []byte {
 			return buf
 		}
 		e.stringBytes += len(s)
-		return append(binary.AppendUvarint(buf, uint64(len(s))), s...)
+		return append(binary.AppendUvarint(e.grow(buf, len(s)), uint64(len(s))), s...)
 	case opArray:
 		return e.values(buf, o.elem, at, o.length)
 	case opSlice:
@@ -108,7 +135,7 @@ func (e *encoder) elements(buf []byte, p *program, first unsafe.Pointer, n int) 
 	}
 	buf = binary.AppendUvarint(buf, uint64(n)+1)
 	if !p.raw {
-		buf = slices.Grow(buf, n*p.minWire)
+		buf = e.grow(buf, n*p.minWire)
 	}
 	buf = e.values(buf, p, first, n)
 	e.leave()
@@ -127,10 +154,11 @@ func (e *encoder) entries(buf []byte, o *op, m reflect.Value) []byte {
 		return buf
 	}
 	// A copy of e goes to the heap, so that e does not for types without maps.
+	buf = e.grow(buf, m.Len()*(o.key.minWire+o.elem.minWire))
 	inner := struct {
 		encoder
 		buf []byte
-	}{*e, slices.Grow(buf, m.Len()*(o.key.minWire+o.elem.minWire))}
+	}{*e, buf}
 	b := o.newBlock(m.Len())
 	o.mover.load(b, m.UnsafePointer(), func(n int) bool {
 		inner.checkKeys(o, b.keys, n)

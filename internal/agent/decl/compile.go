@@ -41,6 +41,7 @@ func Compile(modules []*Module) (*Program, error) {
 		c.add(m)
 	}
 	c.checkAttemptHeaders()
+	c.checkFallbacks()
 	c.findKeyModules()
 	if err := errors.Join(c.problems...); err != nil {
 		return nil, err
@@ -80,6 +81,27 @@ type compiler struct {
 	// owners has the module that took each name.
 	owners map[string]string
 	mux    *http.ServeMux
+}
+
+// checkFallbacks refuses kinds of task that would replace each other without end.
+func (c *compiler) checkFallbacks() {
+	fallbacks := map[string]string{}
+	for _, m := range c.Modules {
+		for _, k := range m.Tasks {
+			if k.Fallback == nil || fallbacks[k.Name] != "" {
+				continue
+			}
+			last := k.Fallback.Name
+			for fallbacks[last] != "" {
+				last = fallbacks[last]
+			}
+			if last == k.Name {
+				c.problems = append(c.problems, fmt.Errorf("task %s: its OnGiveUp leads back to itself; use Retries to try it again", k.Name))
+			} else {
+				fallbacks[k.Name] = k.Fallback.Name
+			}
+		}
+	}
 }
 
 func (c *compiler) add(m *Module) {

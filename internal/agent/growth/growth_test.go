@@ -1,11 +1,14 @@
 package growth
 
 import (
+	"errors"
 	"reflect"
 	"runtime"
+	"sync"
 	"testing"
 
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 // These two stand for modules.
@@ -129,6 +132,37 @@ func TestCallsThatMayStillFinishAreNotALeak(t *testing.T) {
 		t.Errorf("once the calls have outlasted their timeouts, all counts as %d MiB", leaked)
 	}
 	runtime.KeepAlive(c)
+}
+
+// The judge's watch ends after 10 s, unless a process has reported growth by then.
+func TestALeakBesideASteadyBacklogIsReportedWithinAWatch(t *testing.T) {
+	m, c, release := &Meter{}, new(cache), make(chan struct{})
+	grownAfter := func(checks, leakedMiB int) int64 {
+		for range checks {
+			c.fill(leakedMiB)
+			runtime.GC()
+			m.Check(control.ProcessStatus{})
+		}
+		var status control.ProcessStatus
+		m.Annotate(&status)
+		return status.Grown >> 20
+	}
+	var backlog sync.WaitGroup
+	for range 400 {
+		backlog.Go(func() { <-release })
+	}
+	beside := grownAfter(10, 10)
+	close(release)
+	backlog.Wait()
+	if after := grownAfter(2*lastingChecks, 0); after < 100 {
+		t.Fatalf("a leak of 100 MiB counts as %d once the backlog has ended", after)
+	}
+	runtime.KeepAlive(c)
+	var wrong error
+	if beside == 0 {
+		wrong = errors.New("no growth is reported while the same 400 requests wait")
+	}
+	knownbug.Expect(t, "backlog-hides-a-leak-from-the-judge", wrong)
 }
 
 func BenchmarkCheck(b *testing.B) {

@@ -32,6 +32,7 @@ import (
 //	write:TABLE       which records change, and write:TABLE.Field what they hold then
 //	counter:NAME      by how much which keys change
 //	send:TASK         how many are sent, send:TASK.Field their arguments, and delay:TASK when they are due
+//	cancel:TASK       which keys are cancelled, and after how many of their sends
 
 const (
 	// A value that is deeper than maxDepth is a part of its parent. So is one whose name would be longer than maxName.
@@ -114,13 +115,32 @@ func effectsOf(results [3]result) effects {
 	for _, r := range results {
 		for _, c := range r.changes {
 			e.copies[c.Key]++
-			if forms, err := table.Inspect(c.Value, nil); err == nil {
-				schema, known := e.schemas[c.Key.Space]
-				e.schemas[c.Key.Space], e.mixed[c.Key.Space] = forms[0].Schema, e.mixed[c.Key.Space] || known && schema != forms[0].Schema
+			commands := commandsIn(c)
+			if commands == nil {
+				e.noteSchema(c.Key.Space, c.Value)
+			}
+			for _, command := range commands {
+				e.noteSchema(c.Key.Space, command.Value)
 			}
 		}
 	}
 	return e
+}
+
+func (e effects) noteSchema(space string, value []byte) {
+	if forms, err := table.Inspect(value, nil); err == nil {
+		schema, known := e.schemas[space]
+		e.schemas[space], e.mixed[space] = forms[0].Schema, e.mixed[space] || known && schema != forms[0].Schema
+	}
+}
+
+// commandsIn returns the sends and cancellations for one key of a task, if c is those.
+func commandsIn(c scratch.Change) []kv.LineCommand {
+	if _, commanded := c.Key.CommandedLine(); !commanded {
+		return nil
+	}
+	commands, _ := kv.ParseLineCommands(c.Value) // The copy's store has validated them.
+	return commands
 }
 
 // fieldsOf gives a field that says what changed to every space that any of the copies changed, so that none counts as added.
@@ -131,6 +151,9 @@ func (e effects) fieldsOf(r *result) fields {
 	}
 	for key := range e.copies {
 		f[nameOf(key)] += 0
+		if line, commanded := key.CommandedLine(); commanded {
+			f[cancelField(line.Space)] += 0
+		}
 	}
 	for _, c := range r.changes {
 		e.addChange(f, c)
@@ -148,14 +171,35 @@ func nameOf(key kv.Key) string {
 	return "write:" + key.Space
 }
 
+func cancelField(space string) string {
+	return "cancel:" + strings.TrimPrefix(space, queue.SpacePrefix)
+}
+
 func (e effects) addChange(f fields, c scratch.Change) {
-	name, place := nameOf(c.Key), ""
+	place := ""
+	if e.copies[c.Key] > 1 {
+		place = c.Key.Name
+	}
+	commands, sent := commandsIn(c), 0
+	if commands == nil {
+		e.addRecord(f, place, c)
+	}
+	for _, command := range commands {
+		if command.Cancels() {
+			f.add(cancelField(c.Key.Space), place, sent)
+			continue
+		}
+		e.addRecord(f, place+" "+strconv.Itoa(sent), scratch.Change{Key: kv.Pin(c.Key.Space, 0, command.Name), Value: command.Value})
+		sent++
+	}
+}
+
+func (e effects) addRecord(f fields, place string, c scratch.Change) {
+	name := nameOf(c.Key)
 	if kind, isTask := queue.KindOf(c.Key.Space); isTask {
 		if task, err := queue.Parse(c.Key, kv.Record{}); err == nil {
 			f.add("delay:"+kind, "", task.Time.Time().Sub(task.Sent.Time()).Round(time.Second))
 		}
-	} else if e.copies[c.Key] > 1 {
-		place = c.Key.Name
 	}
 	f.add(name, place, [...]any{c.Added, c.Value == nil})
 	if forms, err := table.Inspect(c.Value, nil); err == nil && !e.mixed[c.Key.Space] {

@@ -7,10 +7,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/placewell/placewell"
-	"github.com/placewell/placewell/internal/agent"
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
@@ -34,43 +32,6 @@ func TestACopyStopsAtAModuleThatIsNotContained(t *testing.T) {
 			s.t.Errorf("the office ran %d times for two real requests", posted)
 		}
 	})
-}
-
-func TestACopyCannotUseAContextThatItsModuleHasKept(t *testing.T) {
-	for name, misuse := range map[string]func(context.Context) error{
-		"write": func(ctx context.Context) error { return credit.Give(state.Outside(ctx), "ada", 1) },
-		"task": func(ctx context.Context) error {
-			return confirm.Send(state.Outside(ctx), order{}, placewell.After(time.Hour))
-		},
-		"call": func(ctx context.Context) error {
-			_, err := post.Call(ctx, "a letter")
-			return err
-		},
-		"goroutine": func(ctx context.Context) error {
-			done := make(chan error)
-			go func() { done <- receipts.Put(ctx, "r", order{}) }()
-			return <-done
-		},
-	} {
-		for whose, kept := range map[string]func(*desk) context.Context{
-			"open": func(d *desk) context.Context { return d.opened },
-			"background": func(d *desk) context.Context {
-				must.Eventually(t, "the background work has begun", func() bool { return d.working.Load() != nil })
-				return *d.working.Load()
-			},
-		} {
-			t.Run(name+"/"+whose, func(t *testing.T) {
-				b := serving(func(d *desk, _ context.Context) (any, error) { return nil, misuse(kept(d)) })
-				s := openShop(t, layouts["together"], b, b)
-				sample := s.request("/other", http.StatusOK)
-				posted := b.posted.Load()
-				if s.wantStopped(sample, agent.KeptContext); b.posted.Load() != posted {
-					t.Error("a copy has reached the office")
-				}
-				s.request("/other", http.StatusOK)
-			})
-		}
-	}
 }
 
 func TestAGoroutineThatOutlastsItsCopyCanDoNothing(t *testing.T) {

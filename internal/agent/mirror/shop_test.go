@@ -57,13 +57,13 @@ type build struct {
 }
 
 type desk struct {
-	// A test misuses these. The second is that of its background work.
-	opened  context.Context
-	working atomic.Pointer[context.Context]
+	// A test misuses these, which are the contexts of its open function, its Background, its Job and its first request.
+	opened                     context.Context
+	background, job, requested atomic.Pointer[context.Context]
 }
 
-func (d *desk) work(ctx context.Context) error {
-	d.working.Store(&ctx)
+func keep(ctx context.Context, in *atomic.Pointer[context.Context]) error {
+	in.Store(&ctx)
 	<-ctx.Done()
 	return nil
 }
@@ -91,9 +91,14 @@ func (b *build) order(_ *desk, w http.ResponseWriter, r *http.Request) {
 
 func (b *build) modules() []placewell.Module {
 	open := func(ctx context.Context) (*desk, error) { return &desk{opened: ctx}, nil }
-	other := func(d *desk, w http.ResponseWriter, r *http.Request) { b.other(d, w, r) }
+	other := func(d *desk, w http.ResponseWriter, r *http.Request) {
+		d.requested.CompareAndSwap(nil, new(context.WithoutCancel(r.Context())))
+		b.other(d, w, r)
+	}
 	return []placewell.Module{
-		placewell.Define("desk", open, placewell.Contained(), placewell.Background((*desk).work),
+		placewell.Define("desk", open, placewell.Contained(),
+			placewell.Background(func(d *desk, ctx context.Context) error { return keep(ctx, &d.background) }),
+			placewell.Job("watch", func(d *desk, ctx context.Context) error { return keep(ctx, &d.job) }),
 			placewell.Route("POST /atomic/{id}", b.order, placewell.Atomic()),
 			placewell.Route("POST /plain/{id}", b.order),
 			placewell.Route("POST /other", other)),
@@ -139,8 +144,9 @@ func (s *spy) Get(ctx context.Context, key kv.Key) (kv.Record, error) {
 }
 
 func (s *spy) Swap(ctx context.Context, w kv.Write) (kv.Record, bool, error) {
-	// A runner of tasks wakes its shard with a write that loses, and an expiry notes its progress.
-	if err := s.note("swap", w.Key, w.Key.Space != kv.QueuePrefix && w.Key.Space != "/walks"); err != nil {
+	// A runner of tasks wakes its shard with a write that loses, an expiry notes its progress, and a job claims its turn.
+	upkeep := w.Key.Space == kv.QueuePrefix || w.Key.Space == "/walks" || strings.HasPrefix(w.Key.Space, "/job")
+	if err := s.note("swap", w.Key, !upkeep); err != nil {
 		return kv.Record{}, false, err
 	}
 	return s.Store.Swap(ctx, w)

@@ -19,6 +19,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/decl"
 	"github.com/placewell/placewell/internal/agent/growth"
 	"github.com/placewell/placewell/internal/agent/settings"
+	"github.com/placewell/placewell/internal/base/cores"
 	"github.com/placewell/placewell/internal/base/garbage"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
@@ -204,6 +205,7 @@ func join(ctx context.Context, node *rpc.Conn, program *decl.Program, datagrams 
 	m.watchdog = m.agent.NewWatchdog(m.router)
 	m.growth.Calls = m.watchdog.LiveCalls
 	m.server = &rpc.Server{Credential: m.credential, Datagrams: datagrams, Version: release.Version, Incarnation: setup.Incarnation, DrainOver: drainOver}
+	m.server.Pressure = new(cores.Gauge).Pressure
 	m.server.Handle(route.Service, []pki.Role{pki.Node, pki.Process}, func(context.Context, rpc.Peer) rpc.Handler { return m.watchdog.Serve })
 	profiling.Serve(ctx, m.server)
 	scrape.Serve(m.server)

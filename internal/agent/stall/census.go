@@ -37,6 +37,8 @@ type Sample struct {
 	// client. So the callers of a hung method are not blamed. Leaked counts those of them
 	// that have outlasted their route's timeout.
 	Running, Leaked int
+	// Insisted is set if a call has come back since the last sample, after no other replica would take it.
+	Insisted bool
 	// Oldest is about the age of the oldest call under way.
 	Oldest time.Duration
 	// Timeout is the shortest of the routes that have calls running.
@@ -109,7 +111,7 @@ func (c *Census) Take(elapsed time.Duration) map[Subject]Sample {
 		}
 		failed, own, keys := node.Errors.Take()
 		s.Failed, s.OwnFailed, s.FailedKeys = s.Failed+failed, s.OwnFailed+own, s.FailedKeys|keys
-		s.Oldest = max(s.Oldest, t.oldest)
+		s.Oldest, s.Insisted = max(s.Oldest, t.oldest), node.Insisted.Load() && node.Insisted.Swap(false) || s.Insisted
 		s.Nodes = append(s.Nodes, Node{node, leaked >= maxLeaked || t.fromOutside >= maxEntered})
 		samples[subject] = s
 	}

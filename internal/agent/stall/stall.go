@@ -1,4 +1,4 @@
-// Package stall finds the methods and handlers whose calls have stopped ending, or all fail, and says
+// Package stall finds the methods and handlers whose calls have stopped ending, all fail or are slow, and says
 // what their process should do. A [Census] reads the counters that calls keep anyway, and a
 // [Detector], which is pure, follows one subject.
 //
@@ -43,7 +43,7 @@ const (
 	pileSize = 256
 )
 
-// Report is what a replica says of a subject to one whose calls stall or fail.
+// Report is what a replica says of a subject to one whose calls stall, fail or are slow.
 type Report struct {
 	// Blocked is set if its own calls seem to be stalling, and Working if one finished recently.
 	Blocked, Working bool
@@ -54,6 +54,9 @@ type Report struct {
 	// Failing is set if most of its recent calls failed, and FailureRate is how many do in a second.
 	Failing     bool
 	FailureRate float64
+	// CallTime is how long its calls have lately run at most, and Running is how many did at once.
+	CallTime time.Duration
+	Running  float64
 }
 
 // Detector follows one subject in one process. The zero value is ready.
@@ -83,6 +86,7 @@ type Detector struct {
 	sinceProbe                  time.Duration
 	spin                        spin
 	failing                     failing
+	slow                        slow
 	idle                        time.Duration
 	retries                     int
 }
@@ -111,7 +115,8 @@ func (d *Detector) Observe(s Sample, elapsed time.Duration) {
 		d.idle += elapsed
 	}
 	d.failing.observe(s, elapsed)
-	needsProbes := s.full() || d.Failing()
+	d.slow.observe(s, elapsed)
+	needsProbes := s.full() || d.Failing() || d.Room() > 0
 	if d.probing || !needsProbes {
 		d.sinceProbe = 0
 	}
@@ -168,7 +173,7 @@ func (d *Detector) patience() time.Duration {
 
 // Asking reports whether the other replicas should be asked. That begins before the
 // subject has stalled, so that their answers are there when it does.
-func (d *Detector) Asking() bool { return d.stalling() || d.failing.asking() }
+func (d *Detector) Asking() bool { return d.stalling() || d.failing.asking() || d.slow.asking() }
 
 func (d *Detector) stalling() bool {
 	return d.diverting || d.quiet >= max(d.ownPatience(), d.floor())*d.fewness()/2
@@ -184,6 +189,7 @@ func (d *Detector) fewness() time.Duration {
 // Hear takes the reports of the other replicas that answered, and whether this is the only one.
 func (d *Detector) Hear(peers []Report, alone bool) {
 	d.failing.hear(peers)
+	d.slow.hear(peers)
 	if !d.stalling() {
 		return
 	}
@@ -258,7 +264,7 @@ func (d *Detector) Stuck() bool {
 	return false
 }
 
-// Probing reports, at one tick in each probeEvery, that a full or failing subject should take one call
+// Probing reports, at one tick in each probeEvery, that a full, failing or slow subject should take one call
 // all the same. Only so can it learn that new calls would succeed.
 func (d *Detector) Probing() bool { return d.probing }
 
@@ -274,5 +280,6 @@ func (d *Detector) Report() Report {
 		Waiting:  min(d.last.Oldest, d.sinceFinish) >= 2*Tick,
 		Patience: patience,
 		Failing:  d.failing.mostly(), FailureRate: d.failing.failureRate,
+		CallTime: d.slow.mostTime(), Running: d.slow.running,
 	}
 }

@@ -139,7 +139,11 @@ func (c *Counter) enter(ctx context.Context, key string, amount int64, write boo
 	case len(key) > kv.MaxName:
 		return operation{}, longKey(key)
 	}
-	return enterSession(ctx, write)
+	o, err := enterSession(ctx, write)
+	if err == nil && key != "" {
+		o.yield(ctx, c.key(key))
+	}
+	return o, err
 }
 
 func (c *Counter) key(name string) kv.Key { return kv.Key{Space: c.space, Name: name} }

@@ -52,6 +52,9 @@ type Conversion struct {
 // A Declaration is one table as this program sees it. It is immutable once it is in use. It has no
 // exported methods, so that a public type can embed it.
 type Declaration struct {
+	// zeros has pointers to zero values of its type. Recent decodes into one, which spares it an allocation.
+	zeros sync.Pool
+
 	schema schema.Table
 	// forms matches schema.Forms, and conversions[i] joins forms i and i+1.
 	forms       []*format

@@ -61,8 +61,13 @@ func (d *decoder) part(p *part, v reflect.Value, fixed bool) error {
 }
 
 func (d *decoder) byKind(p *part, v reflect.Value, fixed bool) (err error) {
+	if p.isScalar {
+		if size := d.scalar(d.data, v.Kind(), unsafe.Pointer(v.UnsafeAddr())); size > 0 {
+			d.data = d.data[size:]
+			return nil
+		}
+	}
 	switch {
-	case p.isScalar && d.scalar(v.Kind(), v.Addr().UnsafePointer()):
 	case p.kind == reflect.Invalid:
 		d.data, err = decoding.UnmarshalFirst(d.data, v.Addr().Interface())
 	case d.data[0] == cborNull:
@@ -91,21 +96,25 @@ func (p *part) blame(err error) error {
 	return fmt.Errorf("the field %s: %w", p.path, err)
 }
 
-// scalar reads the commonest values itself, and reports whether it has. A call of the library for each field doubles the time of a Get.
-// The value at to has the given kind, and no marshalling methods.
-func (d *decoder) scalar(kind reflect.Kind, to unsafe.Pointer) bool {
-	first := d.data[0]
-	major := first & cborMajor
-	n, rest, ok := readHead(d.data, major)
+// scalar reads the commonest values itself, and returns the size of the one that it has read, or 0. A call of the library for each field
+// doubles the time of a Get. The value at to has the given kind, and no marshalling methods.
+func (d *decoder) scalar(data []byte, kind reflect.Kind, to unsafe.Pointer) (size int) {
+	first := data[0]
+	major, n, size := first&cborMajor, uint64(first&^cborMajor), 1
+	if n >= 24 {
+		long, rest, ok := readHead(data, major)
+		if !ok {
+			return 0
+		}
+		n, size = long, len(data)-len(rest)
+	}
 	switch {
-	case !ok:
-		return false
-	case kind == reflect.String && major == cborText && n <= uint64(len(rest)):
-		text := unsafe.String(unsafe.SliceData(rest), n)
+	case kind == reflect.String && major == cborText && n <= uint64(len(data)-size):
+		text := unsafe.String(unsafe.SliceData(data[size:]), n)
 		if !d.shares {
 			text = strings.Clone(text)
 		}
-		*(*string)(to), rest = text, rest[n:]
+		*(*string)(to), size = text, size+int(n)
 	case kind == reflect.Int && major == cborUint && n <= math.MaxInt:
 		*(*int)(to) = int(n)
 	case kind == reflect.Int64 && major == cborUint && n <= math.MaxInt64, kind == reflect.Uint64 && major == cborUint:
@@ -115,10 +124,9 @@ func (d *decoder) scalar(kind reflect.Kind, to unsafe.Pointer) bool {
 	case kind == reflect.Bool && (first == cborTrue || first == cborFalse):
 		*(*bool)(to) = first == cborTrue
 	default:
-		return false
+		return 0
 	}
-	d.data = rest
-	return true
+	return size
 }
 
 func (d *decoder) float(v reflect.Value) error {
@@ -177,17 +185,11 @@ func (d *decoder) structure(p *part, v reflect.Value, fixed bool) error {
 		return p.blame(err)
 	}
 	var unknown []entry
-	carrier, expected, base := p.carrier, p.inOrder, v.Addr().UnsafePointer()
+	carrier := p.carrier
+	if n, err = d.membersInOrder(p, v, n, fixed); err != nil {
+		return err
+	}
 	for range n {
-		if m := d.nextMember(&expected); m != nil {
-			if d.scalar(m.scalar, unsafe.Add(base, m.offset)) {
-				continue
-			}
-			if err := d.part(m.part, v.FieldByIndex(m.index), fixed); err != nil {
-				return err
-			}
-			continue
-		}
 		name, err := d.name()
 		if err != nil {
 			return p.blame(err)
@@ -216,19 +218,28 @@ func (d *decoder) structure(p *part, v reflect.Value, fixed bool) error {
 	return nil
 }
 
-// nextMember reads the next name if it is short and is one of expected, which it then shortens. That is a third of the time of a look-up.
-func (d *decoder) nextMember(expected *[]member) *member {
-	size := int(d.data[0]) - cborText
-	if size < 0 || size >= 24 || size >= len(d.data) || len(d.erased) > 0 {
-		return nil
-	}
-	for i := range *expected {
-		if m := &(*expected)[i]; m.name == string(d.data[1:1+size]) {
-			d.data, *expected = d.data[1+size:], (*expected)[i+1:]
-			return m
+// membersInOrder reads some of a struct's n fields, for as long as they are declared and come in their usual order. It returns how many are left.
+// That takes a fraction of the time of looking each name up.
+func (d *decoder) membersInOrder(p *part, v reflect.Value, n int, fixed bool) (left int, _ error) {
+	data, base := d.data, unsafe.Pointer(v.UnsafeAddr())
+	for i := 0; i < len(p.inOrder) && n > 0 && len(d.erased) == 0; i++ {
+		m := &p.inOrder[i]
+		if len(data) <= 1+len(m.name) || len(m.name) >= 24 || data[0] != cborText+byte(len(m.name)) || string(data[1:1+len(m.name)]) != m.name {
+			continue
 		}
+		data, n = data[1+len(m.name):], n-1
+		if size := d.scalar(data, m.scalar, unsafe.Add(base, m.offset)); size > 0 {
+			data = data[size:]
+			continue
+		}
+		d.data = data
+		if err := d.part(m.part, v.FieldByIndex(m.index), fixed); err != nil {
+			return n, err
+		}
+		data = d.data
 	}
-	return nil
+	d.data = data
+	return n, nil
 }
 
 func (d *decoder) keep(p *part, v reflect.Value, unknown []entry, carrier uint64, fixed bool) {

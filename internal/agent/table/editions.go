@@ -1,6 +1,7 @@
 package table
 
 import (
+	"bytes"
 	"fmt"
 	"reflect"
 	"slices"
@@ -9,6 +10,9 @@ import (
 
 	"github.com/placewell/placewell/internal/cluster/schema"
 )
+
+// settledPackages have types whose stored formats are published, and do not grow.
+var settledPackages = []string{"net/netip", "net/url", "github.com/shopspring/decimal", "github.com/govalues/decimal"}
 
 // WithEditions returns the program's tables, as Declared gave them, with their Editions. It marshals zero values
 // before any module has opened, which methods need not expect, so only a process that is about to exit may call it.
@@ -23,26 +27,63 @@ func WithEditions(described []schema.Table) []schema.Table {
 	return described
 }
 
-func (d *Declaration) editions() (editions map[string]uint64) {
+func (d *Declaration) editions() (editions map[string]schema.Edition) {
 	for _, f := range d.forms {
 		for _, p := range f.root.all() {
-			if !p.isMarshalled || slices.Contains(d.trusted, p.typ) {
+			if !p.isMarshalled {
 				continue
 			}
 			if editions == nil {
-				editions = map[string]uint64{}
+				editions = map[string]schema.Edition{}
 			}
-			editions[p.typ.String()] = editionOf(p.typ)
+			editions[p.typ.String()] = editionOf(p.typ, slices.Contains(d.trusted, p.typ))
 		}
 	}
 	return editions
 }
 
-// editionOf hashes what can be seen of a type's methods: the fields that they have to store, and how much they write for its zero.
-// The zero's bytes are left out, since they may hold a nonce or the time.
-func editionOf(t reflect.Type) uint64 {
+func editionOf(t reflect.Type, trusted bool) schema.Edition {
 	zero := blankOf(t, *encoders{}.of(t, ""))
-	return xxhash.Sum64(appendLayout(fmt.Appendln(nil, len(zero)), t, map[reflect.Type]bool{}))
+	told := trusted || reflect.PointerTo(t).Implements(reflect.TypeFor[Understander]())
+	return schema.Edition{
+		Layout:    xxhash.Sum64(appendLayout(nil, t, map[reflect.Type]bool{})),
+		ZeroBytes: len(zero),
+		Trusted:   trusted,
+		Unordered: !told && !isJSON(zero) && writesAMap(t),
+		Settled:   slices.Contains(settledPackages, t.PkgPath()),
+	}
+}
+
+// isJSON reports whether an item of CBOR is the bytes of some JSON. Its lists are compared in order, and its members have none.
+func isJSON(item []byte) bool {
+	var text []byte
+	return decoding.Unmarshal(item, &text) == nil && (parseJSON(text) != nil || string(bytes.TrimSpace(text)) == "null")
+}
+
+// writesAMap reports whether t's methods may have a map to write: one that t holds, or one that they make of its fields.
+func writesAMap(t reflect.Type) bool {
+	return holdsAMap(t, map[reflect.Type]bool{}) || zeroVaries(t)
+}
+
+func zeroVaries(t reflect.Type) bool {
+	defer func() { _ = recover() }() // as in blankOf
+	return varies(reflect.New(t).Interface())
+}
+
+func holdsAMap(t reflect.Type, seen map[reflect.Type]bool) bool {
+	if seen[t] {
+		return false
+	}
+	seen[t] = true
+	switch t.Kind() {
+	case reflect.Map, reflect.Interface:
+		return true
+	case reflect.Struct:
+		return slices.ContainsFunc(slices.Collect(t.Fields()), func(f reflect.StructField) bool { return holdsAMap(f.Type, seen) })
+	case reflect.Pointer, reflect.Slice, reflect.Array:
+		return holdsAMap(t.Elem(), seen)
+	}
+	return false
 }
 
 // appendLayout describes a type's memory, unexported fields included.

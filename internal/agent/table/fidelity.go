@@ -19,6 +19,7 @@ type Understander interface {
 }
 
 // A comparer with anyOrder is for methods that have been seen to write one value in several ways, as gob and protobuf write a map.
+// It cannot tell those bytes from a list's, so a deploy that gives such a type other fields needs the operator's word.
 type comparer struct{ anyOrder bool }
 
 // holdsItem reports whether one item of CBOR has all of another. The bytes of MarshalBinary are one byte string.
@@ -164,7 +165,7 @@ func readAgain(p *part, stored []byte) *reading {
 		_, _ = guard(func([]byte) (_ []byte, err error) { // An error or a panic leaves the bytes not understood.
 			r.again, err = appendMarshalled(nil, reflect.ValueOf(value).Elem())
 			r.understood = err == nil && (comparer{}.holdsItem(stored, r.again) || saysItUnderstands(value, stored) ||
-				comparer{anyOrder: true}.holdsItem(stored, r.again) && varies(value))
+				comparer{anyOrder: true}.holdsItem(stored, r.again) && writesAMap(p.typ) && varies(value))
 			return nil, err
 		}, nil)
 	}
@@ -173,7 +174,10 @@ func readAgain(p *part, stored []byte) *reading {
 
 // varies reports whether a value's methods write it in more than one way.
 func varies(value any) bool {
-	first, _ := cbor.Marshal(value) // It has been marshalled before.
+	first, err := cbor.Marshal(value)
+	if err != nil {
+		return false
+	}
 	for range marshalSamples {
 		if sample, err := cbor.Marshal(value); err == nil && !bytes.Equal(sample, first) {
 			return true

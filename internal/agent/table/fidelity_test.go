@@ -3,7 +3,10 @@ package table
 import (
 	"bytes"
 	"encoding/gob"
+	"encoding/json"
 	"math/rand/v2"
+	"net/netip"
+	"net/url"
 	"reflect"
 	"testing"
 
@@ -88,12 +91,69 @@ func TestAnEditionFollowsATypesFieldsAndItsZero(t *testing.T) {
 	if len(layouts) != 2 {
 		t.Error("an added field left the layout as it was")
 	}
-	before := editionOf(reflect.TypeFor[growing]())
+	before := editionOf(reflect.TypeFor[growing](), false)
 	growingFields++
-	if editionOf(reflect.TypeFor[growing]()) == before {
+	if editionOf(reflect.TypeFor[growing](), false) == before {
 		t.Error("another format left the edition as it was")
 	}
-	if first, second := editionOf(reflect.TypeFor[sealed]()), editionOf(reflect.TypeFor[sealed]()); first != second {
+	if first, second := editionOf(reflect.TypeFor[sealed](), false), editionOf(reflect.TypeFor[sealed](), false); first != second {
 		t.Error("a nonce changed the edition")
+	}
+}
+
+type (
+	gobSet   struct{ members map[string]bool }
+	gobList  struct{ members []string }
+	gobPair  struct{ x, y int }
+	jsonSet  struct{ members map[string]bool }
+	knownSet struct{ gobSet }
+)
+
+func gobBytes(value any) ([]byte, error) {
+	var buf bytes.Buffer
+	err := gob.NewEncoder(&buf).Encode(value)
+	return buf.Bytes(), err
+}
+
+func (s gobSet) MarshalBinary() ([]byte, error)  { return gobBytes(s.members) }
+func (l gobList) MarshalBinary() ([]byte, error) { return gobBytes(l.members) }
+func (p gobPair) MarshalBinary() ([]byte, error) { return gobBytes(map[string]int{"x": p.x, "y": p.y}) }
+func (s jsonSet) MarshalBinary() ([]byte, error) { return json.Marshal(s.members) }
+func (*gobSet) UnmarshalBinary([]byte) error     { return nil }
+func (*gobList) UnmarshalBinary([]byte) error    { return nil }
+func (*gobPair) UnmarshalBinary([]byte) error    { return nil }
+func (*jsonSet) UnmarshalBinary([]byte) error    { return nil }
+func (knownSet) Understands([]byte) bool         { return true }
+
+func TestAnEditionSaysWhetherItsBytesMayComeInAnyOrder(t *testing.T) {
+	for _, test := range []struct {
+		value         any
+		trusted, want bool
+	}{
+		{value: gobSet{}, want: true},
+		{value: gobPair{}, want: true},
+		{value: gobSet{}, trusted: true},
+		{value: knownSet{}},
+		{value: jsonSet{}},
+		{value: gobList{}},
+		{value: netip.Addr{}},
+		{value: url.URL{}},
+	} {
+		if got := editionOf(reflect.TypeOf(test.value), test.trusted).Unordered; got != test.want {
+			t.Errorf("%T, trusted %v: got %v", test.value, test.trusted, got)
+		}
+	}
+}
+
+func TestOnlyAWellKnownTypeIsSettled(t *testing.T) {
+	for typ, want := range map[reflect.Type]bool{
+		reflect.TypeFor[netip.Addr]():           true,
+		reflect.TypeFor[url.URL]():              true,
+		reflect.TypeFor[struct{ netip.Addr }](): false,
+		reflect.TypeFor[jsonSet]():              false,
+	} {
+		if got := editionOf(typ, false).Settled; got != want {
+			t.Errorf("%v: got %v", typ, got)
+		}
 	}
 }

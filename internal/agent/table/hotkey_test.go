@@ -14,6 +14,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/store"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -56,11 +57,11 @@ func startShard(b *testing.B) func() kv.Store {
 	}
 	shards, err := (*kv.Map)(nil).Add(addresses)
 	check(err)
-	manager := kv.NewClient(dialer(pki.Manager), rand.Uint64())
+	manager := manage.NewClient(dialer(pki.Manager), rand.Uint64())
 	defer manager.Close()
 	check(manager.Install(b.Context(), shards))
 	return func() kv.Store {
-		client := kv.NewClient(dialer(pki.Process), rand.Uint64())
+		client := manage.NewClient(dialer(pki.Process), rand.Uint64())
 		b.Cleanup(client.Close)
 		client.SetMap(shards)
 		return client

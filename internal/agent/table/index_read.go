@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/placewell/placewell/internal/agent/goroutine"
 	"github.com/placewell/placewell/internal/agent/txn"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
@@ -86,11 +87,11 @@ func (r indexReader[T]) page(ctx context.Context, from kv.Key, limit int, add fu
 	group, _ := from.SplitEntry()
 	added, size := map[string]bool{}, 0
 	for want := min(limit, kv.MaxRange-1); ; want = min(2*want, kv.MaxRange-1) {
-		entries, err := kv.Range(ctx, r.session.config.Store, r.version, from, want+1)
-		if err != nil {
-			return "", err
+		entries, records, err := r.read(ctx, from, want)
+		if err == nil && slices.ContainsFunc(entries, func(e kv.Ranged) bool { return e.RecordLocked }) {
+			// It has waited for a transaction, whose other entries may have come only with its commit.
+			entries, records, err = r.read(ctx, from, want)
 		}
-		records, err := r.follow(ctx, entries[:min(len(entries), want)])
 		if err != nil {
 			return "", err
 		}
@@ -116,6 +117,16 @@ func (r indexReader[T]) page(ctx context.Context, from kv.Key, limit int, add fu
 	}
 }
 
+// read returns the records of the first entries, at most so many, and those entries with one more.
+func (r indexReader[T]) read(ctx context.Context, from kv.Key, want int) ([]kv.Ranged, []listed[T], error) {
+	entries, err := kv.Range(ctx, r.session.config.Store, r.version, from, want+1, want)
+	if err != nil {
+		return nil, nil, err
+	}
+	records, err := r.follow(ctx, entries[:min(len(entries), want)])
+	return entries, records, err
+}
+
 // CursorAt returns the cursor of a page that begins at the given values of the first ordering fields.
 func (x *Index) CursorAt(values []any) (cursor string, err error) {
 	x.table.defineIndexes()
@@ -131,26 +142,27 @@ func (x *Index) CursorAt(values []any) (cursor string, err error) {
 	return plainIndexMark + base64.RawURLEncoding.EncodeToString(position), nil
 }
 
-// follow reads the records of some entries side by side, and sorts them. Each read waits for a transaction that has locked its record.
-func (r indexReader[T]) follow(ctx context.Context, entries []kv.Read) ([]listed[T], error) {
+// follow reads the records that did not come with their entries, side by side, and sorts all. Each read waits for a transaction that has locked its record.
+func (r indexReader[T]) follow(ctx context.Context, entries []kv.Ranged) ([]listed[T], error) {
 	records := make([]listed[T], len(entries))
-	stored := make([]kv.Record, len(entries))
 	d, store := r.index.table, r.session.config.Store
 	var reads errgroup.Group
-	for i, entry := range entries {
-		reads.Go(func() (err error) {
-			txn.GrowStack(0)
-			stored[i], err = store.Get(ctx, entry.Key.Indexed())
-			return err
-		})
+	for i := range entries {
+		if entry := &entries[i]; !entry.HasRecord {
+			reads.Go(func() (err error) {
+				goroutine.GrowStack[goroutine.ForStep]()
+				entry.Record, err = store.Get(ctx, entry.Key.Indexed())
+				return err
+			})
+		}
 	}
 	if err := reads.Wait(); err != nil {
 		return nil, err
 	}
 	var stale []kv.Read
 	for i, entry := range entries {
-		if key := entry.Key.Indexed().Name; stored[i].Revision != 0 {
-			value, err := decode[T](d, stored[i].Value, r.session.use(d))
+		if key := entry.Key.Indexed().Name; entry.Record.Revision != 0 {
+			value, err := decode[T](d, entry.Record.Value, r.session.use(d))
 			var needed kv.Key
 			if err == nil {
 				needed, err = r.index.entry(key, &value)
@@ -158,10 +170,10 @@ func (r indexReader[T]) follow(ctx context.Context, entries []kv.Read) ([]listed
 			if err != nil {
 				return nil, fmt.Errorf("key %.80q: %w", key, err)
 			}
-			records[i] = listed[T]{needed.Name, key, value, len(key) + len(stored[i].Value)}
+			records[i] = listed[T]{needed.Name, key, value, len(key) + len(entry.Record.Value)}
 		}
 		if records[i].entry != entry.Key.Name {
-			stale = append(stale, entry)
+			stale = append(stale, entry.Read)
 		}
 	}
 	if len(stale) > 0 && r.session.admit(ctx, true) == nil { // A version that may not write may never serve.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/placewell/placewell/internal/agent/goroutine"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/store/kv"
@@ -101,7 +102,10 @@ func (s *Session) whileComplete(ctx context.Context, x *Index, read func() error
 	}
 	epoch := s.use(x.table).Indexes[x.name]
 	checked := make(chan error, 1)
-	go func() { checked <- s.checkState(ctx, x, epoch) }()
+	go func() {
+		goroutine.GrowStack[goroutine.ForStep]()
+		checked <- s.checkState(ctx, x, epoch)
+	}()
 	if s.knows(x.table, x.in(epoch), epochComplete) {
 		err := read()
 		return cmp.Or(<-checked, err)

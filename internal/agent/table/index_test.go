@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -173,10 +174,104 @@ func TestAnEntrySurvivesTwoProcessesThatRaceInOneTransaction(t *testing.T) {
 	}
 }
 
+// A deferringStore is a hookedStore that takes deferred writes.
+type deferringStore struct{ hookedStore }
+
+func (*deferringStore) MayDefer() bool { return true }
+
+func TestEntriesTakeNoStepOfTheirOwn(t *testing.T) {
+	t.Parallel()
+	var steps atomic.Int64
+	store := &deferringStore{hookedStore{memory.New(), func(w kv.Write) {
+		if kv.IsIndex(w.Key.Space) {
+			steps.Add(1)
+		}
+	}}}
+	ctx := (&harbour{t: t, store: store}).deploy(indexedCrates)
+	must.Pass(t, state.Atomically(ctx, func(ctx context.Context) error {
+		return errors.Join(indexedCrates.Insert(ctx, "a", crate{}), state.Flush(ctx), indexedCrates.Put(ctx, "a", crate{Ship: 1}))
+	}))
+	if entries := rowsIn(t, store, kv.IndexSpace("crates")); steps.Load() != 0 || entries != 1 {
+		t.Errorf("%d steps wrote %d entries; want the commit to write one", steps.Load(), entries)
+	}
+}
+
+func TestAWriteAndItsEntriesTakeOneStepUnlessTheRecordHasChanged(t *testing.T) {
+	t.Parallel()
+	store := &deferringStore{hookedStore{Store: memory.New()}}
+	var steps int
+	store.before = func(kv.Write) { steps++ }
+	h := &harbour{t: t, store: store}
+	ctx := h.deploy(indexedCrates)
+	nextShip := func() error {
+		_, err := indexedCrates.Update(ctx, "a", func(c *crate, _ bool) error { c.Ship++; return nil })
+		return err
+	}
+	must.Pass(t, errors.Join(indexedCrates.Insert(ctx, "a", crate{}), nextShip(), indexedCrates.Put(ctx, "b", crate{}), indexedCrates.Delete(ctx, "b")))
+	if steps != 4 {
+		t.Errorf("four writes took %d steps", steps)
+	}
+	store.before = func(kv.Write) {
+		store.before = func(kv.Write) {}
+		must.Pass(t, nextShip())
+	}
+	must.Pass(t, nextShip())
+	page, _, err := byShip.List(ctx, 3, "", 2)
+	if entries := rowsIn(t, store, kv.IndexSpace("crates")); len(page) != 1 || entries != 1 {
+		t.Errorf("after a race, ship 3 has %v, %v, and there are %d entries", page, err, entries)
+	}
+}
+
+func TestASlowDeletionOfAnEntryDoesNotUndoALaterWrite(t *testing.T) {
+	t.Parallel()
+	for _, inMethod := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			var slowed atomic.Bool
+			store := &deferringStore{hookedStore{memory.New(), func(w kv.Write) {
+				if kv.IsIndex(w.Key.Space) && slowed.CompareAndSwap(false, true) {
+					time.Sleep(time.Millisecond)
+				}
+			}}}
+			ctx := (&harbour{t: t, store: store}).deploy(indexedCrates)
+			must.Pass(t, indexedCrates.Put(ctx, "a", crate{}))
+			moveBack := func(ctx context.Context) error {
+				return errors.Join(indexedCrates.Put(ctx, "a", crate{}), state.Flush(ctx))
+			}
+			joined, movedBack := make(chan context.Context), make(chan error)
+			if inMethod {
+				go func() { movedBack <- moveBack(<-joined) }()
+			}
+			must.Pass(t, state.Atomically(ctx, func(inner context.Context) error {
+				must.Pass(t, errors.Join(indexedCrates.Put(inner, "a", crate{Ship: 1}), state.Flush(inner)))
+				header := make(chan []byte, 1)
+				go func() { header <- must.Get(txn.Of(inner).Depart(inner, kv.Writer{}, nil)) }()
+				synctest.Wait()
+				if !inMethod {
+					defer func() { <-header }()
+					return moveBack(inner)
+				}
+				joined <- txn.With(ctx, must.Have(txn.Join(ctx, store, <-header))(t))
+				return <-movedBack
+			}))
+			if page, _, err := byShip.List(ctx, 0, "", 1); len(page) != 1 {
+				t.Errorf("with the later write in a method (%v), the index lists %v, %v", inMethod, page, err)
+			}
+		})
+	}
+}
+
 // A racedStore runs a function just before the next read of a crate, and another just after.
 type racedStore struct {
 	kv.Store
 	before, after func()
+}
+
+// Step sends no record with its entry, like a shard that does not have them.
+func (s *racedStore) Step(ctx context.Context, w kv.Write, step kv.Step) (kv.Answer, error) {
+	if step.Kind == kv.StepRange {
+		w.If = 0
+	}
+	return s.Store.Step(ctx, w, step)
 }
 
 func (s *racedStore) Get(ctx context.Context, key kv.Key) (kv.Record, error) {
@@ -201,6 +296,48 @@ func TestARecordThatLeavesItsGroupDuringAReadIsNeitherListedNorLost(t *testing.T
 			t.Errorf("the index lists %v, %v; want %d records", page, err, want)
 		}
 	}
+}
+
+// A countingStore counts the reads of crates.
+type countingStore struct {
+	kv.Store
+	gets atomic.Int64
+}
+
+func (s *countingStore) Get(ctx context.Context, key kv.Key) (kv.Record, error) {
+	if key.Space == "crates" {
+		s.gets.Add(1)
+	}
+	return s.Store.Get(ctx, key)
+}
+
+func TestAPageComesWithItsRecordsAndWaitsOnlyForALockedOne(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		store := &countingStore{Store: memory.New()}
+		ctx := (&harbour{t: t, store: store}).deploy(indexedCrates)
+		for key := range 50 {
+			must.Pass(t, indexedCrates.Put(ctx, fmt.Sprint(key), crate{}))
+		}
+		wantPage := func(records int, gets int64) {
+			before := store.gets.Load()
+			page, _, err := byShip.List(ctx, 0, "", 100)
+			if got := store.gets.Load() - before; err != nil || len(page) != records || got != gets {
+				t.Errorf("the index lists %d records with %d more reads, %v; want %d with %d", len(page), got, err, records, gets)
+			}
+		}
+		wantPage(50, 0)
+		var reader sync.WaitGroup
+		locked := make(chan struct{})
+		reader.Go(func() { <-locked; wantPage(49, 1) })
+		must.Pass(t, state.Atomically(ctx, func(inner context.Context) error {
+			err := errors.Join(indexedCrates.Put(inner, "7", crate{Ship: 1}), state.Flush(inner))
+			close(locked)
+			synctest.Wait()
+			return err
+		}))
+		reader.Wait()
+	})
 }
 
 func TestAFillGoesOnWhereAnEarlierVersionStopped(t *testing.T) {

@@ -1,9 +1,11 @@
 package table
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/placewell/placewell/internal/agent/txn"
 	"github.com/placewell/placewell/internal/base/outcome"
@@ -61,7 +63,7 @@ func (s *Session) editInTxn(op *txn.Op, d *Declaration, key string, guess kv.Rec
 
 // updateIndexed is update for a table with indexes. A change that leaves the entries as they are is still one combined write.
 func (o *operation) updateIndexed(ctx context.Context, d *Declaration, key string, always bool, change edit) error {
-	var absent bool
+	var last move
 	session := o.Session
 	err := o.update(ctx, d.key(key), always, func(old []byte) ([]byte, error) {
 		next, err := change(old)
@@ -70,24 +72,55 @@ func (o *operation) updateIndexed(ctx context.Context, d *Declaration, key strin
 		}
 		writes, err := session.entryWrites(d, key, old, next)
 		if err == nil && len(writes) > 0 {
-			absent, err = old == nil, errMovesEntries
+			last, err = move{old, next, writes}, errMovesEntries
 		}
 		return next, err
 	})
 	if !errors.Is(err, errMovesEntries) {
 		return err
 	}
+	if made, err := o.makeAtOnce(ctx, d.key(key), last); made || err != nil {
+		return err
+	}
 	for range ownTries {
 		own := *o
 		err = o.transact(ctx, func(ctx context.Context, scope *txn.Scope) error {
 			own.txn = scope
-			return own.updateInTxn(ctx, d, key, absent, change)
+			return own.updateInTxn(ctx, d, key, last.old == nil, change)
 		})
 		if !errors.Is(err, outcome.ErrAborted) {
 			return err
 		}
 	}
 	return outcome.Refused("%s", err.Error()) // The caller began no transaction, and nothing was written.
+}
+
+// A move is a change of a record, with the writes of its entries.
+type move struct {
+	old, next []byte
+	entries   []kv.Write
+}
+
+// makeAtOnce makes a move in one write, if one shard has all its keys and the record is as the process saw it last.
+func (o *operation) makeAtOnce(ctx context.Context, key kv.Key, m move) (made bool, _ error) {
+	store, seen := o.config.Store, o.cache.get(key)
+	if !kv.MayDefer(store) || !bytes.Equal(seen.Value, m.old) || len(m.next) > kv.MaxRiderBytes || len(m.entries) >= kv.MaxRiders {
+		return false, nil
+	}
+	writes := []kv.Rider{{Kind: kv.StepSwap, Write: kv.Write{Key: key, If: seen.Revision, Value: m.next, Delete: m.next == nil}}}
+	for _, entry := range m.entries {
+		writes = append(writes, kv.Rider{Kind: kv.StepSwap, Write: entry})
+	}
+	if !kv.ShareAShard(store, writes) {
+		return false, nil
+	}
+	if err := o.admit(ctx, true); err != nil {
+		return false, err
+	}
+	began := time.Now()
+	made, err := kv.ApplyAtOnce(ctx, store, o.writer(), writes)
+	noteSlowStore(o.Origin, time.Since(began), err)
+	return made, err
 }
 
 func remove([]byte) ([]byte, error) { return nil, nil }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/placewell/placewell/internal/agent/txn"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 var errNoSession = errors.New("the context does not come from Placewell; " +
@@ -39,7 +40,19 @@ func enter(ctx context.Context, d *Declaration, key string, write bool) (operati
 	if err == nil && write {
 		err = o.endEpochs(ctx, d)
 	}
+	if err == nil && key != "" {
+		o.yield(ctx, d.key(key))
+	}
 	return o, err
+}
+
+// yield lets more urgent work go first, if the key's shard has a queue. A transaction does not, since others may wait for its locks.
+func (o *operation) yield(ctx context.Context, key kv.Key) {
+	if priority := kv.PriorityOf(ctx); priority < kv.Normal && o.txn == nil {
+		if waited := kv.Yield(ctx, o.config.Store, key.Slot(), priority); o.Origin != nil {
+			rpc.NoteQueued(o.Origin, waited) // The gateway then sheds the route.
+		}
+	}
 }
 
 // enterSession is enter for an operation on no table.

@@ -90,13 +90,19 @@ func Recent[T any](ctx context.Context, d *Declaration, key string) (value T, fo
 // decodeCopied is decode for a record that the caller gives up. For the usual one it skips what only a write needs,
 // and the check of the encoding that the record's writer has made. Strings refer to the record, unless that would keep much memory.
 func decodeCopied[T any](d *Declaration, record []byte, s *Session) (T, error) {
-	in, own, use := field.Read(record[1:]), d.forms[0], s.use(d)
-	if record[0] != recordFormat || in.Uint() != own.Number || in.Uint() < use.Erased() || !in.More() || own.marshals {
-		return decode[T](d, record, use)
+	in, own := field.Read(record[1:]), d.forms[0]
+	if record[0] != recordFormat || in.Uint() != own.Number || in.Uint() < s.use(d).Erased() || !in.More() || own.marshals {
+		return decode[T](d, record, s.use(d))
 	}
-	var value T
+	into, pooled := d.zeros.Get().(*T)
+	if !pooled {
+		into = new(T)
+	}
 	reading := decoder{data: in.Rest(), shares: len(record) <= 1<<10}
-	err := reading.part(own.root, reflect.ValueOf(&value).Elem(), true)
+	err := reading.part(own.root, reflect.ValueOf(into).Elem(), true)
+	var value T
+	value, *into = *into, value
+	d.zeros.Put(into)
 	return value, err
 }
 

@@ -57,7 +57,7 @@ func (o *operation) scan(ctx context.Context, space, cursor string, limit int, a
 	case limit < 1:
 		err = fmt.Errorf("the limit is %d, and must be at least 1", limit)
 	case cursor == "":
-		err = o.config.Store.Scan(ctx, space, visit)
+		err = kv.ScanFrom(ctx, o.config.Store, kv.Listing{From: kv.Key{Space: space}, PassesLocks: true}, visit)
 	default:
 		err = o.scanAfter(ctx, space, cursor, visit)
 	}
@@ -75,5 +75,7 @@ func (o *operation) scanAfter(ctx context.Context, space, cursor string, visit f
 	case len(after) > kv.MaxName:
 		return ErrBadCursor
 	}
-	return kv.ScanFrom(ctx, o.config.Store, kv.ListAfter(kv.Key{Space: space, Name: after}), visit)
+	from := kv.ListAfter(kv.Key{Space: space, Name: after})
+	from.PassesLocks = true
+	return kv.ScanFrom(ctx, o.config.Store, from, visit)
 }

@@ -17,7 +17,8 @@ import (
 
 // The arguments of one kind of task are the records of a table, so they have its schemas, conversions and checks.
 
-var errClaimLost = errors.New("the attempt took so long that it was given up, or an operator dropped the task")
+// ErrClaimLost is why Consume commits nothing for a task that is no longer its attempt's.
+var ErrClaimLost = errors.New("the task was cancelled or dropped, or the attempt took so long that it was given up")
 
 // DeclareTasks is Declare for the arguments of a kind of task.
 func DeclareTasks(kind string, t reflect.Type, options Options) *Declaration {
@@ -37,6 +38,8 @@ type Sending struct {
 	Parent string
 	// Name says which piece of that work this is, or is empty.
 	Name string
+	// Key is nil unless the task joins a line.
+	Key *string
 }
 
 // Send stores a task. It returns at once if it is in a transaction.
@@ -62,6 +65,11 @@ func (o *operation) send(ctx context.Context, d *Declaration, argument any, how 
 	if due.Sub(now) > queue.MaxDelay {
 		return fmt.Errorf("it would be due at %s, and the limit is ten years from now", due.Format(time.RFC3339))
 	}
+	if how.Key != nil {
+		if err := checkTaskKey(*how.Key); err != nil {
+			return err
+		}
+	}
 	value, err := d.encodeArgument(o.Session, argument)
 	if err != nil {
 		return err
@@ -75,13 +83,22 @@ func (o *operation) send(ctx context.Context, d *Declaration, argument any, how 
 		ID: id, Version: o.author.Version,
 		Sent: cmp.Or(how.Sent, max(kv.InstantOf(now), kv.ClockOf(store).Instant())),
 	}
-	// Any slot would do. Each that has tasks costs every poll a seek, so a shard gets them all in one.
-	if o.txn == nil {
+	if err = o.storeTask(ctx, &t, how.Key, value); err != nil {
+		failed()
+	}
+	return err
+}
+
+func (o *operation) storeTask(ctx context.Context, t *queue.Task, key *string, value []byte) error {
+	store := o.config.Store
+	switch {
+	case key != nil:
+		line := kv.LineOf(t.Space, *key)
+		t.ID = line.ID(t.ID)
+		return o.command(ctx, line, kv.LineCommand{Key: *key, Name: t.Key().Unpinned(), Value: value})
+	case o.txn == nil: // Any slot would do. Each that has tasks costs every poll a seek, so a shard gets them all in one.
 		t.Slot = store.Map().HomeSlot(rand.IntN(kv.Slots))
-		if err = kv.Enqueue(ctx, store, o.writer(), t.Key(), value); err != nil {
-			failed()
-		}
-		return err
+		return kv.Enqueue(ctx, store, o.writer(), t.Key(), value)
 	}
 	t.Slot = store.Map().HomeSlot(o.txn.Slot()) // The write that commits then also resolves the task's lock.
 	return o.txn.Overwrite(ctx, o.writer(), t.Key(), value)
@@ -116,7 +133,7 @@ func (s *Session) Rewritten(d *Declaration, value []byte) []byte {
 func Consume(ctx context.Context, t *queue.Task, body func(context.Context) error) error {
 	remove := func(old []byte) ([]byte, error) {
 		if old == nil {
-			return nil, errClaimLost
+			return nil, ErrClaimLost
 		}
 		return nil, nil
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/placewell/placewell/internal/base/field"
 )
 
-// A task that is sent by another gets an ID which is derived from its parent's ID, its kind, its argument, and a name or a number.
+// A task that is sent by another gets an ID which is derived from its parent's ID, its kind, its argument, any key, and a name or a number.
 //
 // An attempt that fails may leave some of its tasks behind, and the next may repeat them or go on with others that are equal.
 // Only the program knows which. So an attempt that sends equal tasks must name them, and a program that does not is refused
@@ -152,6 +152,9 @@ func (o *operation) taskID(ctx context.Context, d *Declaration, argument any, ho
 	if how.Name != "" {
 		sum = sha256.Sum256(append(sum[:], how.Name...))
 	}
+	if how.Key != nil {
+		sum = sha256.Sum256(pair(sum[:], []byte(*how.Key)))
+	}
 	change := TallyChange{Kind: TakeNumber, Task: [16]byte(sum[:]), Named: how.Name != ""}
 	if o.txn != nil {
 		change.Txn = o.txn.ID()
@@ -167,6 +170,13 @@ func (o *operation) taskID(ctx context.Context, d *Declaration, argument any, ho
 	case o.txn == nil:
 		failed = func() { tellTally(ctx, TallyChange{Kind: ReturnNumber, Task: change.Task, Number: number}) }
 	}
-	sum = sha256.Sum256(field.AppendUints(sum[:], number))
-	return base32.StdEncoding.WithPadding(base32.NoPadding).EncodeToString(sum[:16]), failed, err
+	return hashedID(field.AppendUints(sum[:], number)), failed, err
+}
+
+// FallbackID returns the ID of the task of a kind that replaces one which has given up.
+func FallbackID(id, kind string) string { return hashedID(pair([]byte(id), []byte(kind))) }
+
+func hashedID(of []byte) string {
+	sum := sha256.Sum256(of)
+	return base32.StdEncoding.WithPadding(base32.NoPadding).EncodeToString(sum[:16])
 }

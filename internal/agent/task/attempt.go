@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/queue"
@@ -36,6 +37,8 @@ type attempt struct {
 	startBy time.Time
 	// lost is set if the task was claimed from an earlier attempt, whose time was up.
 	lost bool
+	// followed is set if tasks may be parked behind it.
+	followed bool
 }
 
 // run starts the task's function only while serving lasts. Like a request, that then goes on through a drain.
@@ -47,6 +50,7 @@ func (a *attempt) run(serving context.Context) {
 		<-a.places
 	}
 	switch {
+	case next != nil && next.State == queue.Failed && a.Fallback != nil && a.fallBack(serving):
 	case next != nil:
 		next.Value = a.Session.Rewritten(a.Table, next.Value)
 		a.record(serving, func(ctx context.Context) error {
@@ -55,6 +59,9 @@ func (a *attempt) run(serving context.Context) {
 		})
 	case !a.Atomic:
 		a.record(serving, func(ctx context.Context) error { return queue.Delete(ctx, a.Store, a.Version, &a.task) })
+	}
+	if a.followed && !refused {
+		a.claimNext(serving)
 	}
 }
 
@@ -94,12 +101,17 @@ func (a *attempt) moved(state queue.State, after time.Duration) *queue.Task {
 
 func (a *attempt) failed(cause error) (next *queue.Task) {
 	log := a.Log.With("task", a.Name, "request_id", a.task.ID, "attempt", a.task.Attempts+1, "error", cause)
+	next = a.moved(queue.Failed, 0)
 	if a.task.Attempts < a.Retries {
 		pause := min(firstRetry<<min(a.task.Attempts, 20), lastRetry)
 		next = a.moved(queue.Waiting, pause+rand.N(pause/2))
+	}
+	switch {
+	case errors.Is(cause, table.ErrClaimLost): // The store then ignores next.
+		log.Info("an attempt at a task was discarded")
+	case next.State == queue.Waiting:
 		log.Warn("a task failed, and will be retried")
-	} else {
-		next = a.moved(queue.Failed, 0)
+	default:
 		log.Error("a task failed, and gave up")
 	}
 	next.Attempts, next.Cause = next.Attempts+1, cause.Error()

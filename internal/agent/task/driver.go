@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +20,8 @@ type Driver struct {
 	bell  sleep.Bell
 	// begun and ended count claims and attempts.
 	begun, ended atomic.Int64
+	// reported has the keys of the records of tasks that have given up, and that hold up their lines.
+	reported sync.Map
 }
 
 // Clock returns the clock that the driver sets.
@@ -49,7 +52,7 @@ func (d *Driver) end() {
 }
 
 // Advance sets the clock forward from one due task to the next, and returns once none is running or due within the given time.
-// It deletes the tasks that have given up, and returns their causes.
+// It returns the causes of the tasks that have given up since the last call, and deletes those that have no key.
 func (d *Driver) Advance(ctx context.Context, store kv.Store, kinds []*Kind, by time.Duration) error {
 	for ; ctx.Err() == nil; sleep.For(ctx, time.Millisecond/4) {
 		ended, now := d.ended.Load(), d.clock.Now()
@@ -61,7 +64,7 @@ func (d *Driver) Advance(ctx context.Context, store kv.Store, kinds []*Kind, by 
 		case d.begun.Load() != ended:
 		case !found || wait > by:
 			d.clock.AdvanceTo(now.Add(by))
-			return takeFailures(ctx, store, kinds)
+			return d.takeFailures(ctx, store, kinds)
 		default:
 			d.clock.AdvanceTo(next)
 			by -= wait
@@ -96,10 +99,15 @@ func firstDue(ctx context.Context, store kv.Store, kinds []*Kind) (first time.Ti
 	return first, found, nil
 }
 
-func takeFailures(ctx context.Context, store kv.Store, kinds []*Kind) (failures error) {
+func (d *Driver) takeFailures(ctx context.Context, store kv.Store, kinds []*Kind) (failures error) {
 	for _, k := range kinds {
 		err := queue.Selection{Kind: k.Name, State: queue.Failed}.Each(ctx, store, func(t queue.Task) bool {
-			failures = errors.Join(failures, fmt.Errorf("task %s gave up after attempt %d: %s", k.Name, t.Attempts, t.Cause), queue.Delete(ctx, store, 0, &t))
+			if _, keyed := t.Line(); !keyed {
+				failures = errors.Join(failures, queue.Delete(ctx, store, 0, &t))
+			} else if _, reported := d.reported.LoadOrStore(t.Key(), true); reported {
+				return true
+			}
+			failures = errors.Join(failures, fmt.Errorf("task %s gave up after attempt %d: %s", k.Name, t.Attempts, t.Cause))
 			return true
 		})
 		failures = errors.Join(failures, err)

@@ -62,8 +62,10 @@ func (s *faultyStore) restore(slow time.Duration) {
 }
 
 // claimFirst claims a task, as a process does that then dies.
-func (f *fleet) claimFirst(lostAfter time.Duration) {
-	due := queue.Task{Space: f.kind.space(), State: queue.Waiting, Time: kv.InstantOf(time.Now())}
+func (f *fleet) claimFirst(lostAfter time.Duration) { f.claimFirstIn(0, lostAfter) }
+
+func (f *fleet) claimFirstIn(slot int, lostAfter time.Duration) {
+	due := queue.Task{Space: f.kind.space(), Slot: slot, State: queue.Waiting, Time: kv.InstantOf(time.Now())}
 	must.Have(queue.NewClaim(f.Context(), f, 1, due, 1, kv.InstantOf(time.Now().Add(lostAfter))))(f)
 }
 

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"reflect"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,12 +34,15 @@ const (
 type Kind struct {
 	Name        string
 	Table       *table.Declaration
+	Argument    reflect.Type
 	Retries     int
 	Concurrency int
 	Timeout     time.Duration
 	Atomic      bool
 	// Schedule is nil unless the runtime sends the tasks.
 	Schedule *Schedule
+	// Fallback is nil if a task that gives up is kept for the operator.
+	Fallback *Fallback
 }
 
 func (k *Kind) space() string { return queue.SpacePrefix + k.Name }
@@ -60,6 +64,8 @@ type Runner struct {
 	Skipped func(text string)
 	// Places, if set, is shared with the replica's other runners of the kind. Its capacity is the Concurrency.
 	Places chan struct{}
+	// Watch, if set, is shared with the process's other runners.
+	Watch *Watch
 	// Driver is nil outside a test.
 	Driver *Driver
 
@@ -67,18 +73,22 @@ type Runner struct {
 	places chan struct{}
 	// polling has the probes and states that are being polled.
 	polling sync.Map
-	work    sync.WaitGroup
-	resumed atomic.Bool
+	// lulls has a lull for each of them at which the last poll found nothing due.
+	lulls sync.Map
+	// nextClaims counts, for each slot, the calls of claimNext that are being served.
+	nextClaims sync.Map
+	work       sync.WaitGroup
+	resumed    atomic.Bool
 }
 
 // Run runs tasks until ctx ends, and then waits for the attempts under way. The context must be the program's.
 func (r *Runner) Run(ctx context.Context) {
-	r.places = cmp.Or(r.Places, make(chan struct{}, r.Concurrency))
+	r.places, r.Watch = cmp.Or(r.Places, make(chan struct{}, r.Concurrency)), cmp.Or(r.Watch, new(Watch))
 	defer r.work.Wait()
 	if r.Schedule != nil {
 		r.work.Go(func() { r.keepSchedule(ctx) })
 	}
-	for turn := rand.IntN(kv.Slots); ctx.Err() == nil; turn++ {
+	for turn := rand.IntN(kv.Slots); ctx.Err() == nil; {
 		woken, probes := r.Driver.wakes(), r.Store.Map().Probes()
 		probe := probes[turn%len(probes)]
 		r.poll(ctx, probe, queue.Waiting)
@@ -86,14 +96,17 @@ func (r *Runner) Run(ctx context.Context) {
 			r.poll(ctx, probe, queue.Running)
 			r.poll(ctx, probe, queue.Held)
 		}
-		sleep.AtMost(ctx, r.pause(len(probes)), woken)
+		next, wait := r.Watch.nextTurn(r.pause(len(probes)), r.Replicas() > 1)
+		if sleep.AtMost(ctx, wait, woken); r.Driver != nil {
+			next = turn + 1 // A driver wakes it many times in one turn.
+		}
+		turn = next
 	}
 }
 
-// pause returns the time until this runner's next poll. It is bounded, since the other runners may go.
+// pause returns the mean time between this runner's polls. It is bounded, since the other runners may go.
 func (r *Runner) pause(probes int) time.Duration {
-	mean := min(pollEvery*time.Duration(max(r.Replicas(), 1))/time.Duration(probes), 10*time.Second)
-	return mean/2 + rand.N(mean)
+	return min(pollEvery*time.Duration(max(r.Replicas(), 1))/time.Duration(probes), 10*time.Second)
 }
 
 // poll starts claimDue, unless that is under way. It lasts as long as its backlog, so each state has its own.
@@ -114,24 +127,29 @@ func (r *Runner) report(err error) {
 	}
 }
 
-// claimDue claims the tasks of one shard and state whose time has come. Its slots take turns.
+// claimDue claims the tasks of one shard and state whose time has come.
 func (r *Runner) claimDue(ctx context.Context, probe int, state queue.State) {
-	page, err := queue.Heads(ctx, r.Store, r.space(), probe, state, kv.InstantOf(r.Driver.Clock().Now()))
+	page, err := r.dueHeads(ctx, probe, state)
 	r.report(err)
 	if len(page.Tasks) > 0 && state != queue.Held {
 		_, err := page.Wake(ctx, r.Store, probe) // The next poll then finds them due.
 		r.report(err)
 	}
+	r.claimHeads(ctx, &page, state)
+}
+
+// claimHeads claims what is due in the queues of some heads, which take turns.
+func (r *Runner) claimHeads(ctx context.Context, page *queue.Page, state queue.State) {
 	now, _ := r.Driver.Clock().Bounds(page.Instant)
 	var queues []queue.Task
 	for _, head := range page.Tasks {
-		if head.Time <= now && (state != queue.Held || r.isResumed(ctx, &page)) {
+		if head.Time <= now && (state != queue.Held || r.isResumed(ctx, page)) {
 			head.Time = now
 			queues = append(queues, head)
 		}
 	}
 	for ; len(queues) > 0 && ctx.Err() == nil; queues = queues[1:] {
-		if r.claim(ctx, queues[0], attempt{Runner: r, page: &page, lost: state == queue.Running}) {
+		if r.claim(ctx, queues[0], attempt{Runner: r, page: page, lost: state == queue.Running}) {
 			queues = append(queues, queues[0])
 		}
 	}
@@ -140,6 +158,7 @@ func (r *Runner) claimDue(ctx context.Context, probe int, state queue.State) {
 // claim claims as many tasks as there are places for, and reports whether more may be due.
 // They are read beside the next claim, and each then gets an attempt like the given one.
 func (r *Runner) claim(ctx context.Context, due queue.Task, like attempt) (more bool) {
+	kv.Yield(ctx, r.Store, due.Slot, kv.Background)
 	places := r.takePlaces(ctx)
 	if places == 0 || !r.admitted(ctx) {
 		r.freePlaces(places)
@@ -152,6 +171,7 @@ func (r *Runner) claim(ctx context.Context, due queue.Task, like attempt) (more 
 	like.startBy = time.Now().Add(startWithin)
 	claim, err := queue.NewClaim(context.WithoutCancel(ctx), r.Store, r.Version, due, places, lostAt)
 	r.report(err)
+	like.followed = claim.Hints&kv.MoreParked != 0
 	r.start(func() {
 		var tasks []queue.Task
 		r.report(like.persist(ctx, func() (err error) {
@@ -165,7 +185,7 @@ func (r *Runner) claim(ctx context.Context, due queue.Task, like attempt) (more 
 			r.start(func() { a.run(ctx) })
 		}
 	})
-	return claim.More
+	return claim.Hints&kv.MoreDue != 0
 }
 
 // admitted pins what is due by now to the runner's version, as a gateway pins the requests that have arrived. A process hears

@@ -59,7 +59,7 @@ func (f *fleet) start(replicas int, version uint64, takes time.Duration) (stop f
 	ctx, cancel := context.WithCancel(ctx)
 	attempt := func(ctx context.Context, t *queue.Task) (bool, error) {
 		f.mu.Lock()
-		f.starts = append(f.starts, fmt.Sprintf("%s on v%d", t.ID, version))
+		f.starts = append(f.starts, fmt.Sprintf("%s on v%d", strings.TrimSuffix(t.ID, f.line().ID("")), version))
 		f.mu.Unlock()
 		time.Sleep(takes)
 		return true, ctx.Err()
@@ -221,5 +221,44 @@ func TestAScheduleSendsOnlyTheLastOfTheTimesThatItMissed(t *testing.T) {
 		if len(f.skips) != 1 || !strings.Contains(f.skips[0], "from 2000-01-01T00:03:00Z until before 2000-01-01T01:02:00Z") {
 			f.Errorf("the skipped times were reported as %q", f.skips)
 		}
+	})
+}
+
+// The judge blames a build only if its tasks fail on most replicas, so none may go without.
+func TestEachReplicaGetsItsShareOfASteadyTrickle(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		const replicas, tasks = 4, 400
+		ctx, session := f.session(1)
+		ctx, cancel := context.WithCancel(ctx)
+		var runners sync.WaitGroup
+		var shares [replicas]atomic.Int64
+		for i := range shares {
+			r := &Runner{
+				Kind: &f.kind, Store: f, Session: session, Version: 1, Log: slog.New(slog.DiscardHandler),
+				Replicas: func() int { return replicas },
+				Attempt:  func(context.Context, *queue.Task) (bool, error) { shares[i].Add(1); return true, nil },
+			}
+			runners.Go(func() { r.Run(ctx) })
+		}
+		for i := range tasks {
+			f.send(1, fmt.Sprint(i))
+			time.Sleep(pollEvery * 2)
+		}
+		cancel()
+		runners.Wait()
+		for i := range shares {
+			if share := shares[i].Load(); share < tasks/replicas/5 {
+				t.Errorf("replica %d of %d ran %d of %d tasks", i, replicas, share, tasks)
+			}
+		}
+	})
+}
+
+// If all waited for the same time, they would all try to send the task, and only after the whole of that time.
+func TestReplicasDoNotAllWakeAtOnceForASchedule(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		f.kind.Schedule = must.Have(ParseSchedule("* * * * *", "UTC"))(f)
+		f.start(100, 1, 0)
+		f.expect(time.Minute+99*pollEvery, "chime-20000101T0001Z on v1")
 	})
 }

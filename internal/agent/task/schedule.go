@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -165,7 +166,8 @@ func (r *Runner) keepSchedule(ctx context.Context) {
 		if err == nil && (wait <= 0 || !knowsGeneration) {
 			knowsGeneration, wait = r.advanceSchedule(ctx, p, due), 0
 		}
-		sleep.AtMost(ctx, min(max(wait, 0), time.Minute)+r.pause(1), woken)
+		pause := r.pause(1) // Each runner's varies, so that the first sends the task and the others find it sent.
+		sleep.AtMost(ctx, min(max(wait, 0), time.Minute)+pause/2+rand.N(pause), woken)
 	}
 }
 

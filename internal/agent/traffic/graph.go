@@ -61,6 +61,10 @@ type Node struct {
 
 	// Probe lets one call from another process pass the refusal.
 	Probe atomic.Bool
+	// Room, if set, makes the refusal advice. It is then given only beyond so many calls from other
+	// processes, and only to a caller that allows it. Insisted is set when one does not.
+	Room     atomic.Int32
+	Insisted atomic.Bool
 	// Unbounded is set once a run has been allowed to outlast the route's timeout.
 	Unbounded atomic.Bool
 

@@ -52,10 +52,7 @@ func TestAWaitThatHasEndedIsNoDeadlock(t *testing.T) {
 		// The first taker waits for 100 ms, and then only sleeps. The second waits later, for another give.
 		err := sideBySide(from(0, give, give, pause(100)), from(1, take, pause(900)), from(150, give, pause(500)),
 			from(200, pause(20), addTo(0)), from(210, addTo(0), take, take))(ctx)
-		if err != nil {
-			wantError(t, err, state.ErrAborted)
-		}
-		knownbug.Expect(t, "ended-wait-counts-as-deadlock", err)
+		wantError(t, err, nil)
 	})
 }
 

@@ -26,6 +26,8 @@ type deferredWrite struct {
 	by kv.Writer
 	// scope is the one that fails with it. That of a caller's write is one of branch.borrowed.
 	scope *Scope
+	// beside is set for a write of Op.Beside.
+	beside bool
 }
 
 // A borrowedWrite is a deferred write of the branch's caller. Its scope only keeps its failure, which is the caller's.
@@ -107,11 +109,7 @@ func (s *Scope) Defer(by kv.Writer, r kv.Rider) (deferred bool, _ error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	size := len(r.Value)
-	for i := range s.deferred {
-		size += len(s.deferred[i].Value)
-	}
-	if !s.defers || s.remoteCalls > 0 || len(s.deferred) == kv.MaxRiders || size > kv.MaxRiderBytes {
+	if !s.hasRoomToDefer(&r) {
 		return false, nil
 	}
 	if slices.ContainsFunc(s.keys, func(k usedKey) bool { return k.Key == r.Key }) || s.placeOfDeferred(r.Key) >= 0 {
@@ -124,12 +122,20 @@ func (s *Scope) Defer(by kv.Writer, r kv.Rider) (deferred bool, _ error) {
 	if s.called {
 		s.keys[op.place].earlyAt = s.tick()
 	}
-	s.deferred = append(s.deferred, deferredWrite{r, by, s})
+	s.deferred = append(s.deferred, deferredWrite{Rider: r, by: by, scope: s})
 	s.addBytes(len(r.Value))
 	return true, nil
 }
 
 // The functions below need branch.mu.
+
+func (b *branch) hasRoomToDefer(r *kv.Rider) bool {
+	size := len(r.Value)
+	for i := range b.deferred {
+		size += len(b.deferred[i].Value)
+	}
+	return b.defers && b.remoteCalls == 0 && len(b.deferred) < kv.MaxRiders && size <= kv.MaxRiderBytes
+}
 
 func (b *branch) placeOfDeferred(key kv.Key) int {
 	return slices.IndexFunc(b.deferred, func(w deferredWrite) bool { return w.Key == key })
@@ -137,7 +143,8 @@ func (b *branch) placeOfDeferred(key kv.Key) int {
 
 func (w *deferredWrite) isBorrowed() bool { return w.scope.parent == nil && w.scope != &w.scope.root }
 
-func ownWrite(w *deferredWrite) bool { return !w.isBorrowed() }
+// ownWrite reports whether the branch's own program has asked for w.
+func ownWrite(w *deferredWrite) bool { return !w.isBorrowed() && !w.beside }
 
 // release starts the chosen deferred writes.
 func (b *branch) release(chosen func(*deferredWrite) bool) {
@@ -146,7 +153,7 @@ func (b *branch) release(chosen func(*deferredWrite) bool) {
 			return false
 		}
 		op := w.scope.newOp(w.by, &w.Rider)
-		op.place = b.use(w.Key)
+		op.place, op.swaps = b.use(w.Key), op.swaps && !w.beside // A call must not overtake it, since Op.Beside would not wait there.
 		op.enqueue()
 		b.bytes -= len(w.Value)
 		op.dispatch(w.Rider, func(op *Op) error { return op.make(w.Rider) })

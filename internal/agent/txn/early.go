@@ -24,7 +24,7 @@ func (s *Scope) noteDeparture(habit *Habit) (underWay []kv.Key, lends bool, lent
 	if s.remoteCalls == 0 && s.isOnlyWork() {
 		s.habit, s.departedAt, lends = habit, s.clock, mayDefer && s.defers
 	}
-	s.release(func(w *deferredWrite) bool { return !lends || s.mayRunBeside(w) })
+	s.release(func(w *deferredWrite) bool { return !lends || w.beside || s.mayRunBeside(w) })
 	s.departed = true
 	s.remoteCalls++
 	for _, k := range s.keys {

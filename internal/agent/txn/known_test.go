@@ -81,9 +81,6 @@ func TestAScansWaitsForLocksDoNotAddUp(t *testing.T) {
 			return nil
 		}
 		wantError(t, sideBySide(append(all, inTurn(pause(1), scan))...)(ctx), nil)
-		if wrong != nil {
-			wantError(t, wrong, context.DeadlineExceeded)
-		}
-		knownbug.Expect(t, "scan-waits-for-each-lock", wrong)
+		wantError(t, wrong, nil)
 	})
 }

@@ -3,6 +3,7 @@ package txn_test
 import (
 	"context"
 	"fmt"
+	"sync"
 	"testing"
 
 	"github.com/placewell/placewell/placewelltest"
@@ -19,14 +20,16 @@ func whileLocked(ctx context.Context, t *testing.T, lock step, body func(release
 		ended <- state.Atomically(state.Outside(ctx), inTurn(lock, signalLocked, awaitRelease, func(context.Context) error { return errOwn }))
 	}()
 	err := inTurn(awaitLocked, nested(body(release)))(state.Outside(ctx))
+	_ = release(ctx) // A body that has failed may not have got that far.
 	wantError(t, <-ended, errOwn)
 	return err
 }
 
 func signal() (send, await step) {
 	sent := make(chan struct{})
+	once := sync.OnceFunc(func() { close(sent) })
 	send = func(context.Context) error {
-		close(sent)
+		once()
 		return nil
 	}
 	return send, func(context.Context) error {
@@ -54,8 +57,10 @@ func TestAWriteThatReturnsAtOnceWaitsForNoOtherTransaction(t *testing.T) {
 		wantError(t, space.Give(p.Context(), "a", 2), nil)
 		takeAll := func(ctx context.Context) error { return space.Take(ctx, "a", 2) }
 		wantError(t, whileLocked(p.Context(), t, takeAll, func(release step) step {
+			// A remote call departs only once its process's writes have arrived, so it must be running before the first take.
+			signalRunning, awaitRunning := signal()
 			signalTaken, awaitTaken := signal()
-			return sideBySide(inNear(inTurn(take, signalTaken)), inFar(inTurn(awaitTaken, take, release)))
+			return sideBySide(inNear(inTurn(awaitRunning, take, signalTaken)), inFar(inTurn(signalRunning, awaitTaken, take, release)))
 		}), nil)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/placewell/placewell/internal/agent/goroutine"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
@@ -64,7 +65,7 @@ func (s *Scope) Start(ctx context.Context, by kv.Writer, key kv.Key, run func(*O
 
 // complete is the goroutine of an operation that nobody waits for.
 func (op *Op) complete(run func(*Op) error) {
-	GrowStack(0)
+	goroutine.GrowStack[goroutine.ForStep]()
 	err := op.run(run)
 	if err != nil && op.firstWrite {
 		op.rewrite()
@@ -73,18 +74,6 @@ func (op *Op) complete(run func(*Op) error) {
 	if err != nil {
 		op.scope.send() // It may have taken no step.
 	}
-}
-
-// GrowStack gives a new goroutine the stack that a step needs, while there are no frames to copy.
-// Growing it bit by bit, deep in the store's client, took a sixth of a booking program's CPU.
-//
-//go:noinline
-func GrowStack(i int) byte {
-	if i == 0 {
-		return 0 // The frame is as large on this path, which need not clear it.
-	}
-	var room [10 << 10]byte
-	return room[i]
 }
 
 // Flush waits for the operations that the process has started. It returns why the transaction
@@ -327,6 +316,8 @@ func (op *Op) Swap(w kv.Write) (_ kv.Record, won bool, _ error) {
 	case won:
 		op.access.usage |= sawValue | changedValue
 		return record, true, op.note((*Scope).noteWrite)
+	case w.Always: // Only the commands for a line of tasks can lose so.
+		return record, false, op.note(func(s *Scope) { s.breakOff(errTooManyCommands) })
 	}
 	return record, false, op.willLock(-len(w.Value))
 }

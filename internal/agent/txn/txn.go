@@ -35,11 +35,13 @@ const (
 var ErrTooLarge = errors.New("the transaction is too large, and wrote nothing")
 
 var (
-	errTooManyKeys  = fmt.Errorf("%w: it may use %d keys", ErrTooLarge, MaxKeys)
-	errTooManyBytes = fmt.Errorf("%w: it may write %d MiB", ErrTooLarge, MaxBytes>>20)
-	errTooSlow      = fmt.Errorf("%w: it took over %v", outcome.ErrAborted, MaxTime)
-	errLeftRunning  = errors.New("the transaction wrote nothing, because a function returned while a call or operation that it had started was still running")
-	errEnded        = errors.New("the function that was given this context has returned, which ends its part in the transaction; " +
+	errTooManyKeys     = fmt.Errorf("%w: it may use %d keys", ErrTooLarge, MaxKeys)
+	errTooManyBytes    = fmt.Errorf("%w: it may write %d MiB", ErrTooLarge, MaxBytes>>20)
+	errTooManyCommands = fmt.Errorf("%w: for one kind of task and key, it may send and cancel %d times, with %d KiB in all",
+		ErrTooLarge, kv.MaxLineCommands, kv.MaxLineBytes>>10)
+	errTooSlow     = fmt.Errorf("%w: it took over %v", outcome.ErrAborted, MaxTime)
+	errLeftRunning = errors.New("the transaction wrote nothing, because a function returned while a call or operation that it had started was still running")
+	errEnded       = errors.New("the function that was given this context has returned, which ends its part in the transaction; " +
 		"for work that outlasts it, use state.Outside")
 )
 

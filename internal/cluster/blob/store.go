@@ -47,6 +47,9 @@ type Store struct {
 	// damaged holds the hashes of files that were found so, since a failing disk may not let them be deleted.
 	damaged sync.Map
 
+	latest     packedCopy
+	packWithin time.Duration
+
 	mu sync.Mutex // held while files are deleted or renewed
 	// listed has the arrival time that each file had when it was first listed.
 	listed map[string]time.Time
@@ -58,7 +61,7 @@ func Open(dir string) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{dir: filepath.Join(dir, "sha256"), incoming: filepath.Join(dir, "incoming")}
+	s := &Store{dir: filepath.Join(dir, "sha256"), incoming: filepath.Join(dir, "incoming"), packWithin: longestPacking}
 	if err := errors.Join(os.RemoveAll(s.incoming), os.MkdirAll(s.dir, 0o700), os.MkdirAll(s.incoming, 0o700), durable.Names(dir)); err != nil {
 		return nil, err
 	}
@@ -89,16 +92,16 @@ func (s *Store) Has(hash string) bool {
 }
 
 // Put stores an executable durably and returns its hash.
-func (s *Store) Put(r io.Reader) (string, error) { return s.put(context.Background(), r, "", "") }
+func (s *Store) Put(r io.Reader) (string, error) { return s.put(context.Background(), r, "") }
 
 // put is Put, but keeps nothing unless the hash is want, if that is set.
-func (s *Store) put(ctx context.Context, r io.Reader, want, source string) (string, error) {
+func (s *Store) put(ctx context.Context, r io.Reader, want string) (string, error) {
 	file, err := os.CreateTemp(s.incoming, "")
 	if err != nil {
 		return "", err
 	}
 	defer os.Remove(file.Name())
-	hash, err := Hash(io.TeeReader(r, s.newTrickle(ctx, file, source)))
+	hash, err := Hash(io.TeeReader(r, s.newTrickle(ctx, file)))
 	if err == nil && want != "" && hash != want {
 		err = fmt.Errorf("received %.12s instead of %.12s", hash, want)
 	}

@@ -27,6 +27,8 @@ type none struct{}
 var (
 	download = rpc.Op[string, none](1)
 	upload   = rpc.Op[string, none](2)
+	// downloadPacked is download in Zstandard's format. A member of v0.8.0 lacks it.
+	downloadPacked = rpc.Op[string, none](3)
 )
 
 var errAbsent = errors.New("it does not hold the executable")
@@ -36,7 +38,7 @@ func (s *Store) Serve(server *rpc.Server) {
 	s.ServeDownloads(server)
 	mux := rpc.NewMux()
 	upload.Handle(mux, func(ctx context.Context, hash string) (none, error) {
-		_, err := s.put(ctx, rpc.StreamOf(ctx), hash, "")
+		_, err := s.put(ctx, rpc.StreamOf(ctx), hash)
 		return none{}, err
 	})
 	server.Handle(writeService, []pki.Role{pki.Admin, pki.Deployer}, mux.Accept)
@@ -53,6 +55,13 @@ func (s *Store) ServeDownloads(server *rpc.Server) {
 			return none{}, outcome.Refused("%w", err)
 		}
 		return none{}, nil
+	})
+	downloadPacked.Handle(mux, func(ctx context.Context, hash string) (none, error) {
+		packed, err := s.packed(hash)
+		for i := 0; err == nil && i < len(packed); i++ {
+			_, err = chargedWriter{rpc.StreamOf(ctx), s.Budget}.Write(packed[i])
+		}
+		return none{}, err
 	})
 	server.Handle(ReadService, []pki.Role{pki.Admin, pki.Manager, pki.Node}, mux.Accept)
 }
@@ -81,12 +90,18 @@ func (s *Store) fetch(ctx context.Context, dialer *rpc.Dialer, role pki.Role, ha
 		return err
 	}
 	defer conn.Close()
+	if stream, err := downloadPacked.Open(ctx, conn, hash); err == nil {
+		err = s.putPacked(ctx, chargedReader{impatientReader{stream, conn}, s.Budget, receivingCPU(source) + unpackCPU}, hash)
+		if stream.Close(); err == nil || conn.Err() != nil {
+			return err
+		}
+	}
 	stream, err := download.Open(ctx, conn, hash)
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
-	_, err = s.put(ctx, impatientReader{stream, conn}, hash, source)
+	_, err = s.put(ctx, chargedReader{impatientReader{stream, conn}, s.Budget, receivingCPU(source)}, hash)
 	return err
 }
 

@@ -38,18 +38,13 @@ type trickle struct {
 	written, paused, passed int64
 }
 
-// newTrickle paces a file that comes from source, which is an address or empty.
-func (s *Store) newTrickle(ctx context.Context, file *os.File, source string) *trickle {
-	cpu := pieceCPU + networkCPU
-	if address, err := netip.ParseAddrPort(source); source == "" || err == nil && address.Addr().IsLoopback() {
-		cpu = pieceCPU
-	}
+func (s *Store) newTrickle(ctx context.Context, file *os.File) *trickle {
 	return &trickle{file: file, pause: func() {
 		if s.Budget == nil {
 			sleep.For(ctx, piecePause)
 			return
 		}
-		s.Budget.Spend(cpu)
+		s.Budget.Spend(pieceCPU)
 		s.Budget.Wait(ctx)
 	}}
 }
@@ -61,9 +56,32 @@ func (t *trickle) Write(p []byte) (int, error) {
 		startWriteback(t.file, t.passed, fresh)
 		t.passed = t.written
 	}
-	if t.written-t.paused >= piece {
+	for t.written-t.paused >= piece {
 		t.paused += piece
 		t.pause()
+	}
+	return n, err
+}
+
+// receivingCPU returns what the network adds to the cost of a piece from an address.
+func receivingCPU(source string) time.Duration {
+	if address, err := netip.ParseAddrPort(source); err == nil && address.Addr().IsLoopback() {
+		return 0
+	}
+	return networkCPU
+}
+
+// A chargedReader charges cpu for each piece to a budget, if there is one. The trickle then rests for it.
+type chargedReader struct {
+	io.Reader
+	budget Budget
+	cpu    time.Duration
+}
+
+func (r chargedReader) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	if r.budget != nil {
+		r.budget.Spend(r.cpu * time.Duration(n) / piece)
 	}
 	return n, err
 }

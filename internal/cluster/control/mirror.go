@@ -87,7 +87,7 @@ func IsField(name string) bool {
 	if !hasRest {
 		return name == StatusField || name == LatencyField || name == "answer"
 	}
-	return rest != "" && slices.Contains([]string{"answer", "header", "write", "counter", "send", "delay"}, kind)
+	return rest != "" && slices.Contains([]string{"answer", "header", "write", "counter", "send", "delay", "cancel"}, kind)
 }
 
 // CoversField reports whether a field is the expected one, or lies within it.

@@ -12,6 +12,8 @@ const (
 	Stuck SicknessKind = "stuck"
 	// OverMemory is a process whose live heap is beyond what its machine gives it.
 	OverMemory SicknessKind = "memory"
+	// LeftByCopy is a goroutine that a copy of a request has started, and that tries to do real work.
+	LeftByCopy SicknessKind = "copy"
 )
 
 // NoModule stands where a module's index is expected, if no module can be named.

@@ -11,7 +11,6 @@ package copied
 
 import (
 	"fmt"
-	"hash/crc32"
 	"os"
 	"sync/atomic"
 	"unsafe"
@@ -105,8 +104,11 @@ func (r region) head() *head { return (*head)(unsafe.Pointer(&r[0])) }
 
 func (r region) record(at uint32) *record { return (*record)(unsafe.Pointer(&r[int(at)*wordBytes])) }
 
-func (s *slot) chainOf(key string) *atomic.Uint32 {
-	return &s.chains[crc32.ChecksumIEEE(unsafe.Slice(unsafe.StringData(key), len(key)))%chains]
+// chainOf returns the slot of a key, and the start of its chain.
+func (h *head) chainOf(key string) (number int, _ *slot, _ *atomic.Uint32) {
+	hash := kv.Hash(key)
+	s := &h.slots[hash>>16]
+	return int(hash >> 16), s, &s.chains[uint32(uint16(hash))*chains>>16]
 }
 
 func nameOf(table string) uint64 { return xxhash.Sum64String(table) }

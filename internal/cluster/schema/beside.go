@@ -23,15 +23,19 @@ func (c *Catalog) beside(r Release, uses map[string]Use) map[string]Use {
 	return uses
 }
 
-// changedEditions names the types that both tables have, in different editions.
-func changedEditions(a, b Table) (types []string) {
-	for name, edition := range a.Editions {
-		if other, has := b.Editions[name]; has && other != edition {
+// changedEditions names the types that both a and b have, and whose two editions differ in a way that matters.
+func changedEditions(a, b map[string]Edition, matters func(a, b Edition) bool) (types []string) {
+	for name, edition := range a {
+		if other, has := b[name]; has && matters(edition, other) {
 			types = append(types, name)
 		}
 	}
 	slices.Sort(types)
 	return types
+}
+
+func mayRefuseWrites(a, b Edition) bool {
+	return !a.Trusted && !b.Trusted && (a.Layout != b.Layout || a.ZeroBytes != b.ZeroBytes)
 }
 
 // plain returns Use.Plain. It has only fields that a Rest would hold.
@@ -70,7 +74,7 @@ func (c *Catalog) Warnings(tables []Table, erase []FieldName) (warnings []string
 		warn := func(format string, args ...any) {
 			warnings = append(warnings, fmt.Sprintf("table %q: ", t.Name)+fmt.Sprintf(format, args...))
 		}
-		for _, name := range changedEditions(t, last) {
+		for _, name := range changedEditions(t.Editions, last.Editions, mayRefuseWrites) {
 			warn("%s marshals itself, and has changed; a write that changes such a value is refused if its version's methods "+
 				"would drop some of the stored bytes, as during this rollout or after a rollback", name)
 		}

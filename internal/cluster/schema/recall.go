@@ -92,7 +92,10 @@ func (h History) joined(theirs History) History {
 	joined.Resweep = len(joined.Erasures) > 0
 	joined.Reindex = h.hasEntries() || theirs.hasEntries()
 	joined.Expected, joined.CopyOf = h.Expected, cmp.Or(h.CopyOf, theirs.CopyOf)
-	joined.KeepFor = longer(h.KeepFor, theirs.KeepFor)
+	joined.KeepFor, joined.Editions = longer(h.KeepFor, theirs.KeepFor), maps.Clone(h.Editions)
+	for name, edition := range theirs.Editions {
+		putEdition(&joined.Editions, name, edition)
+	}
 
 	for _, number := range slices.AppendSeq(slices.Collect(maps.Keys(h.Fields)), maps.Keys(theirs.Fields)) {
 		ours, copied := h.surviving(number, theirs.Erasures), theirs.surviving(number, h.Erasures)

@@ -12,14 +12,19 @@ import (
 
 const transferEncoding, contentLength = "transfer-encoding:", "content-length:"
 
-// framingWatch looks for both fields between two empty lines. It does not know heads from bodies,
-// so a body that quotes such a head closes its connection too, which HTTP always allows.
+// maxReadAhead is far more than net/http has read of a body when its handler starts, which is at most 4 KiB.
+const maxReadAhead = 32 << 10
+
+// framingWatch looks for both fields between two empty lines. It skips most of a large body whose length was declared, and otherwise does
+// not know heads from bodies. So a body that quotes such a head closes its connection too, which HTTP always allows.
 type framingWatch struct {
 	// line is the start of the present line, and size is how much of it has been read.
 	line [len(transferEncoding)]byte
 	size int
 
 	hasEncoding, hasLength bool
+	// inBody is how many of the next bytes are known to belong to a body.
+	inBody atomic.Int64
 	// ambiguous is set by the goroutine that reads, and over once the last request has been served.
 	ambiguous, over atomic.Bool
 	// lowerCaseHost says how the first head spelt that name. It is for Acknowledge, since net/http keeps no spelling either.
@@ -28,6 +33,10 @@ type framingWatch struct {
 }
 
 func (f *framingWatch) see(p []byte) {
+	if skipped := min(f.inBody.Load(), int64(len(p))); skipped > 0 {
+		f.inBody.Add(-skipped)
+		p = p[skipped:]
+	}
 	for ended := true; ended; {
 		var part []byte
 		part, p, ended = bytes.Cut(p, []byte("\n"))
@@ -69,5 +78,6 @@ func (f *framingWatch) serve(handler http.Handler, w http.ResponseWriter, r *htt
 		w.Header().Set("Connection", "close")
 		defer f.over.Store(true)
 	}
+	f.inBody.Store(max(r.ContentLength-maxReadAhead, 0))
 	handler.ServeHTTP(w, r)
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,12 +19,13 @@ func TestARequestWithTwoLengthsIsTheLastOnItsConnection(t *testing.T) {
 		sized   = "POST /sized HTTP/1.1\r\nHost: h\r\nContent-Length: 2\r\n\r\nhi"
 		next    = "GET /next HTTP/1.1\r\nHost: h\r\n\r\n"
 	)
+	large := fmt.Sprintf("POST /large HTTP/1.1\r\nHost: h\r\nContent-Length: %d\r\n\r\n%s", 2*maxReadAhead, strings.Repeat("x", 2*maxReadAhead))
 	for _, last := range []string{
 		"POST /last HTTP/1.1\r\nHost: h\r\nTransfer-Encoding: chunked\r\nContent-Length: 4\r\n" + chunks,
 		"POST /last?keep HTTP/1.1\nHost: h\ncontent-LENGTH:4\nA: b\n \nTRANSFER-encoding: chunked\n" + chunks,
 		"POST /last HTTP/1.0\r\nConnection: keep-alive\r\nTransfer-Encoding: chunked\r\nContent-Length: 0\r\n\r\n",
 	} {
-		for _, requests := range [][]string{{last}, {last + next}, {chunked, sized, chunked, last + next}} {
+		for _, requests := range [][]string{{last}, {last + next}, {chunked, sized, chunked, last + next}, {large, last + next}} {
 			for _, piece := range []int{1, 1 << 10} {
 				synctest.Test(t, func(t *testing.T) {
 					c := connect(t, withLane(standard(func(w http.ResponseWriter, r *http.Request) {

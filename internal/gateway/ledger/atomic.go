@@ -88,12 +88,16 @@ func (a *Attempt) write(ctx context.Context, store kv.Store) (kv.Record, bool, e
 	return store.Swap(ctx, a.next())
 }
 
+func (v Verdict) stillRunning(fingerprint Fingerprint) Verdict {
+	return Verdict{found: v.found}.For(fingerprint)
+}
+
 // conclude replaces a verdict that is about the claim of an Atomic route by one about its transaction.
 func conclude(ctx context.Context, store kv.Store, key kv.Key, v Verdict, fingerprint Fingerprint) (Verdict, error) {
 	if !v.found.isAtomicClaim() {
 		return v, nil
 	}
-	stillRunning := Verdict{found: v.found}.For(fingerprint)
+	stillRunning := v.stillRunning(fingerprint)
 	pending, err := kv.Txn{Slot: key.Slot(), ID: v.found.attempt}.Pending(ctx, store)
 	if pending || err != nil {
 		return stillRunning, err

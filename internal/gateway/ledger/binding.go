@@ -45,10 +45,10 @@ func (r Retention) Longest(timeout time.Duration) time.Duration {
 }
 
 // newBinding starts an attempt to bind a key to a header, for at least as long as is needed.
-func newBinding(key, header string, id uint64, needed time.Duration) *Attempt {
+func newBinding(key kv.Key, header string, id uint64, needed time.Duration) *Attempt {
 	life := min(needed+needed/64, kv.MaxExpiry) // The excess spares the key's next callers a write.
 	return &Attempt{
-		key: Key("", key), expiry: kv.Expiry{DeleteAfter: life}, needed: needed,
+		key: key, expiry: kv.Expiry{DeleteAfter: life}, needed: needed,
 		goal: entry{state: reserved, attempt: id, fingerprint: NewFingerprint(nil, header), number: uint64(life)},
 	}
 }

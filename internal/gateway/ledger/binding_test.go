@@ -14,7 +14,7 @@ import (
 // bind returns the reservation, if there is one.
 func bind(t *testing.T, book *Ledger, header string, timeout time.Duration, want Scope) *Attempt {
 	t.Helper()
-	got, reservation, err := book.Bind(t.Context(), "k", header, timeout)
+	got, reservation, err := book.Bind(t.Context(), Key("", "k"), header, timeout)
 	if got != want || err != nil {
 		t.Fatalf("the scope for %s is %d, %v, want %d", header, got, err, want)
 	}

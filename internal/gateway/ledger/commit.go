@@ -124,14 +124,18 @@ func (l *Ledger) Abort(a *Attempt, decision []byte, version uint64, answer []byt
 
 // abortIfOverdue ends a claim's transaction once its time is up by the wall clock, so that a retry after an outage need not
 // wait for the shard's clock. No answer depends on it, and a wrong clock can only cost an abort.
-func abortIfOverdue(ctx context.Context, store kv.Store, key kv.Key, found entry) error {
+// It reports whether the transaction is still open, which spares a slow shard the write that would ask that.
+func abortIfOverdue(ctx context.Context, store kv.Store, key kv.Key, found entry) (open bool, _ error) {
 	if !found.isAtomicClaim() {
-		return nil
+		return false, nil
 	}
 	row, err := store.Get(ctx, kv.Txn{Slot: key.Slot(), ID: found.attempt}.Key())
-	t := kv.ReadTxn(new(field.Read(row.Value)))
-	if err == nil && t.ID == found.attempt && time.Since(time.UnixMicro(int64(t.Born))) > kv.MaxTxnTime {
-		return t.Abort(ctx, store, nil)
+	in := field.Read(row.Value)
+	switch t := kv.ReadTxn(&in); {
+	case err != nil || t.ID != found.attempt:
+		return false, err
+	case time.Since(time.UnixMicro(int64(t.Born))) > kv.MaxTxnTime:
+		return false, t.Abort(ctx, store, nil)
 	}
-	return err
+	return in.More() && in.Uint() < kv.CommittedStage, nil
 }

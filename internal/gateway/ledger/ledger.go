@@ -83,10 +83,15 @@ func (l *Ledger) Close() {
 	l.behind.Wait()
 }
 
-// Bind gives a key to the callers of a header, unless it belongs to others. If the scope is
+// Admit returns nil once a request of the given priority may use the keys. Its error is a refusal, and nothing has been written.
+func (l *Ledger) Admit(ctx context.Context, priority int, keys ...kv.Key) error {
+	return kv.Admit(ctx, l.store, kv.Priority(priority), keys...)
+}
+
+// Bind gives a key, whose record is Key("", key), to the callers of a header, unless it belongs to others. If the scope is
 // OwnCallers, it stays so for as long as the record of a request that is claimed now.
 // If the key was free, Bind also returns a reservation, which is for Release if the request runs nothing.
-func (l *Ledger) Bind(ctx context.Context, key, header string, timeout time.Duration) (_ Scope, reservation *Attempt, _ error) {
+func (l *Ledger) Bind(ctx context.Context, key kv.Key, header string, timeout time.Duration) (_ Scope, reservation *Attempt, _ error) {
 	a := newBinding(key, header, rand.Uint64(), l.retention.Longest(timeout))
 	switch err := l.writeUntilDecided(ctx, a, storeRetryTimeout); {
 	case err != nil:
@@ -120,10 +125,13 @@ func (l *Ledger) NewAttempt(key kv.Key, fingerprint Fingerprint, timeout time.Du
 // ClaimFor is the second half of Claim.
 func (l *Ledger) ClaimFor(ctx context.Context, a *Attempt) (*Attempt, Verdict, error) {
 	err := l.writeUntilDecided(ctx, a, storeRetryTimeout)
+	var open bool
 	if err == nil {
-		err = abortIfOverdue(ctx, l.store, a.key, a.verdict.found)
+		open, err = abortIfOverdue(ctx, l.store, a.key, a.verdict.found)
 	}
-	if err == nil {
+	if open {
+		a.verdict = a.verdict.stillRunning(a.goal.fingerprint)
+	} else if err == nil {
 		a.verdict, err = l.unlessWithheld(conclude(ctx, l.store, a.key, a.verdict, a.goal.fingerprint))
 	}
 	if err != nil {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/placewell/placewell/internal/base/field"
 	"github.com/placewell/placewell/internal/store/kv"
@@ -59,10 +60,19 @@ func (l *Ledger) EndPostedClaim(a *Attempt, revision uint64) (lost bool) {
 }
 
 // AwaitAnswer reports whether the answer that a process has posted is durable. If not, Settle must follow.
-func (l *Ledger) AwaitAnswer(a *Attempt, legs int) bool {
+func (l *Ledger) AwaitAnswer(a *Attempt, receipts int, decision []byte, since time.Time) bool {
 	a.answerPosted = true
-	for leg := range legs {
-		if l.poster.Inbox().Await(a.answerTag(leg)) == 0 {
+	var legs []kv.Leg
+	if receipts > 1 {
+		d, _ := parseDecision(l.store, decision) // The legs only say which shard each wait is for.
+		legs = a.txn.Legs(l.store, &d)
+	}
+	for i := range receipts {
+		key := a.key
+		if len(legs) == receipts {
+			key = legs[i].Key
+		}
+		if l.poster.Await(&l.life, a.answerTag(i), key, since) == 0 {
 			return false
 		}
 	}

@@ -53,7 +53,7 @@ func (o *overlap) awaitClaim(ctx context.Context, x *relay.Exchange) error {
 	}
 	began := time.Now()
 	if _, ready := poster.Leader(o.key); ready {
-		o.revision = poster.Inbox().Await(o.claimTag())
+		o.revision = poster.Await(ctx, o.claimTag(), o.key, began)
 	}
 	if o.revision == 0 || ctx.Err() != nil {
 		return errUnclaimed

@@ -33,6 +33,8 @@ type callers struct {
 	asked          float32    // by all
 	mostGiven      float32    // to any one
 	halvedAt, from clock.Time // the counts are as if they had begun at from
+
+	throttle throttle // by a proxy
 }
 
 // rank counts a request. A modest one counts as given at once, or a caller that has had nothing could fill the line with them.
@@ -52,7 +54,7 @@ func (c *callers) rank(now clock.Time, t *Ticket, usualRate float64) rank {
 		return modest
 	case others > noiseCount && others < asked && c.surges(now, asked, usualRate):
 		return greedy
-	case t.Retry:
+	case t.Retries > 0:
 		return retried
 	}
 	return ordinary

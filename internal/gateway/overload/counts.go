@@ -46,7 +46,7 @@ func (s *spell) prolong(now clock.Time) {
 	s.until = min(max(s.until, now).Add(spellShare*s.gap), now.Add(spellTime))
 }
 
-// flight counts the requests that a line has admitted, in two generations.
+// flight counts the requests that have been admitted, in two generations.
 //
 // One that is older than both no longer counts. Requests that hang, or that were sent into an outage, come back
 // when their deadlines pass or TCP next tries, and until then they would keep out those that could get through.
@@ -55,27 +55,28 @@ type flight struct {
 	recentFrom, olderFrom clock.Time
 }
 
-// count is told how long requests have lately taken. A generation lasts for that and a longQueue.
-func (f *flight) count(now clock.Time, latency time.Duration) int {
-	if now.Sub(f.recentFrom) > latency+longQueue {
+// count is told how long a generation lasts.
+func (f *flight) count(now clock.Time, generation time.Duration) int {
+	if now.Sub(f.recentFrom) > generation {
 		f.older, f.olderFrom = f.recent, f.recentFrom
 		f.recent, f.recentFrom = 0, now
 	}
 	return f.recent + f.older
 }
 
-func (f *flight) start(now clock.Time, t *Ticket) {
-	t.started = max(now, f.recentFrom)
+// start returns the time by which the other methods know the request.
+func (f *flight) start(now clock.Time) clock.Time {
 	f.recent++
+	return max(now, f.recentFrom)
 }
 
-func (f *flight) counts(t *Ticket) bool { return t.started >= f.olderFrom }
+func (f *flight) counts(started clock.Time) bool { return started >= f.olderFrom }
 
-func (f *flight) end(t *Ticket) {
+func (f *flight) end(started clock.Time) {
 	switch {
-	case t.started >= f.recentFrom:
+	case started >= f.recentFrom:
 		f.recent--
-	case f.counts(t):
+	case f.counts(started):
 		f.older--
 	}
 }

@@ -25,7 +25,7 @@ func (d *door) run(span time.Duration, late func() time.Duration) (refused int) 
 		if late != nil && d.now.Sub(origin)%(2*time.Millisecond) == 0 {
 			d.gate.NoteHandshake(d.now, late())
 		}
-		d.gate.Tick(d.now, time.Unix(0, int64(d.now)), true)
+		d.gate.Tick(d.now, time.Unix(0, int64(d.now)), Saturated)
 		for len(d.held) > 0 && d.patience > 0 && d.now.Sub(d.held[0].arrived) >= d.patience {
 			if t := d.held[0]; t.place != nil {
 				d.limiter.Abandoned(d.now, t, 0)
@@ -134,7 +134,7 @@ func TestAGuessEndsBeforeAShortPatience(t *testing.T) {
 		ticket = new(Ticket)
 	}
 	l.Wait(origin, ticket, 300*time.Millisecond, func() {})
-	if gate.Tick(origin.Add(200*time.Millisecond), time.Time{}, false); !ticket.InFlight() {
+	if gate.Tick(origin.Add(200*time.Millisecond), time.Time{}, Ample); !ticket.InFlight() {
 		t.Error("it still waits")
 	}
 }
@@ -166,15 +166,47 @@ func TestAFloodedPortAnswersFewUntilTheFloodEnds(t *testing.T) {
 	}
 	flood(time.Second, 400*time.Millisecond, 5)
 	answered = 0
-	// The ignored come back, and would start the flood again if all were answered.
-	if flood(10*time.Second, 0, 5); answered < 500 || answered > 2500 {
+	if flood(10*time.Second, 400*time.Millisecond, 5); answered < 100 || answered > 2500 {
 		t.Errorf("%d of 50,000 were answered in 10 s", answered)
 	}
-	if flood(2*time.Second, 0, 0); d.gate.Answers() < 1 {
-		t.Errorf("2 s after the last, it answers %v", d.gate.Answers())
+	// The ignored come back within a second, and would start the flood again if all were answered.
+	if flood(time.Second, 0, 5); d.gate.Answers() != 0.25 {
+		t.Errorf("a second after the queue has gone, it answers %v", d.gate.Answers())
 	}
-	if flood(time.Second, 0, 1); d.gate.Answers() < 1 {
+	if flood(2*time.Second, 0, 1); d.gate.Answers() < 1 {
 		t.Errorf("of clients that keep no connections, it answers %v", d.gate.Answers())
+	}
+}
+
+func TestAGatewayThatIsNotFloodedIgnoresNoDial(t *testing.T) {
+	for name, c := range map[string]struct {
+		cores       int
+		load        Load
+		every, late time.Duration
+		patient     bool
+	}{
+		"a starved host":              {1, Saturated, 10 * time.Millisecond, 200 * time.Millisecond, false},
+		"a starved host of 8 cores":   {8, Saturated, time.Millisecond, 200 * time.Millisecond, false},
+		"starved clients":             {1, Busy, time.Millisecond, 200 * time.Millisecond, false},
+		"a slow shard":                {1, Busy, time.Millisecond, 0, true},
+		"a slow shard, on full cores": {1, Saturated, 10 * time.Millisecond, 0, true},
+	} {
+		gate := Gate{Cores: c.cores}
+		var stuck Limiter // None of its requests ends.
+		for now := origin; now < origin.Add(2*time.Second); now = now.Add(c.every) {
+			if gate.Tick(now, time.Time{}, c.load); c.patient {
+				gate.patientUntil = now.Add(patienceLasts)
+			}
+			for range 5 {
+				if ticket := new(Ticket); !stuck.Enter(now, ticket, &gate) {
+					stuck.Wait(now, ticket, timeout, func() {})
+				}
+			}
+			if gate.NoteHandshake(now, c.late); gate.Answers() < 1 {
+				t.Errorf("with %s, it answers %v of the dials after %v", name, gate.Answers(), now.Sub(origin))
+				break
+			}
+		}
 	}
 }
 

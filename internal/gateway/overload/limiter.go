@@ -80,15 +80,16 @@ func (l *Limiter) WantsCaller(now clock.Time) bool {
 type Ticket struct {
 	URL      URL
 	Priority Priority
-	// Caller is a hash of who sent it, and Retry says that it has been sent before. They are needed only while the limiter WantsCaller.
-	Caller uint64
-	Retry  bool
+	// Caller is a hash of who sent it, and Retries is how often it has been sent before. They are needed only while the limiter WantsCaller.
+	Caller  uint64
+	Retries int
 
 	line             *line
 	rank             rank
 	arrived, started clock.Time
-	rate             float64 // of its line when it began, unless that was shedding
-	ahead            float64 // in flight when it began, itself included; 0 unless it is in flight
+	counted          clock.Time // by the shared limit
+	rate             float64    // of its line when it began, unless that was shedding
+	ahead            float64    // in flight when it began, itself included; 0 unless it is in flight
 
 	// While it waits.
 	place   *list.Element

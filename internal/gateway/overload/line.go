@@ -12,6 +12,8 @@ import (
 const (
 	// A line with a longWait that has lasted standingAfter is no backlog that is clearing.
 	longWait, standingAfter = time.Second, 8 * time.Second
+	// Nor is a growingWait that has lasted growingAfter, if the queue has grown too, and far more requests come than usual.
+	growingWait, growingAfter = 300 * time.Millisecond, 4500 * time.Millisecond
 	// noiseCount is a number of requests that chance explains.
 	noiseCount = 4
 	// Clients leave in numbers if they come to a part in leavingShare of the usual rate.
@@ -19,8 +21,8 @@ const (
 	// A client that stops sending before leastPatience has most likely half-closed, or changed its mind.
 	// One that stays for mostPatience is served well enough by a wait.
 	leastPatience, mostPatience = 200 * time.Millisecond, 2500 * time.Millisecond
-	// A line that sheds gives one turn in retryShare to the retry that has waited longest.
-	retryShare = 4
+	// A line that sheds gives one turn in retryShare to the oldest retry. One of the oldestRetries goes first if it has been sent again more than oftenRetried times.
+	retryShare, oldestRetries, oftenRetried = 4, 128, 4
 )
 
 // line limits the requests of one route or hot spot, and holds those that must wait.
@@ -54,11 +56,18 @@ type line struct {
 	promptStart, promptEnd    clock.Time    // of the latest request to meet no long queue
 	lastShort                 clock.Time    // when nobody had a longWait, or the longest had fallen
 	longest                   time.Duration // wait since then
+
+	// Waits have been over growingWait since growsFrom, when requests queued for queuedThen.
+	growsFrom  clock.Time
+	queuedThen time.Duration
+	calmFor    time.Duration // in all, with neither a queue nor a wait
+	calmAt     clock.Time    // when it last heard news without shedding
 }
 
 // watched is false while the line has no reason to look at a request.
 func (l *line) watched(now clock.Time) bool {
-	return now < l.tightUntil || l.waiters > 0 || l.shut || l.gate != nil && (l.gate.troubled(now) || l.gate.guesses())
+	return now < l.tightUntil || l.waiters > 0 || l.shut ||
+		l.gate != nil && (l.gate.troubled(now) || l.gate.guesses() || len(l.gate.lines) > 0 && l.hearsLate())
 }
 
 // sheds is true of a line that refuses requests, and of one that must give way to such a line.
@@ -72,6 +81,8 @@ func (l *line) shedsRank(now clock.Time, r rank) bool {
 }
 
 func (l *line) enter(now clock.Time, t *Ticket) bool {
+	l.gate.noteRequest(now)
+	l.gate.highest = max(l.gate.highest, l.priority)
 	if t.rank = ordinary; !l.watched(now) {
 		l.admit(now, t, math.Inf(1))
 		return true
@@ -94,7 +105,7 @@ func (l *line) enter(now clock.Time, t *Ticket) bool {
 }
 
 func (l *line) inFlight(now clock.Time) float64 {
-	return float64(l.flight.count(now, l.window.unqueued()))
+	return float64(l.flight.count(now, l.window.unqueued()+longQueue))
 }
 
 func (l *line) admit(now clock.Time, t *Ticket, limit float64) {
@@ -109,36 +120,16 @@ func (l *line) admit(now clock.Time, t *Ticket, limit float64) {
 	}
 	l.paced = max(l.paced, now.Add(-shortQueue/2-time.Duration(2*noiseCount*interval))).Add(time.Duration(interval))
 	t.ahead, l.lastStart = min(l.inFlight(now)+1, limit), now
-	l.flight.start(now, t)
+	t.started, t.counted = l.flight.start(now), l.gate.shared.start(now)
 	l.gate.inFlight++
 	if t.rank != modest && l.callers != nil {
 		l.callers.give(t)
 	}
 }
 
-// short reports whether the line holds no more than it will soon start.
-func (l *line) short(now clock.Time, r rank) bool {
-	return l.gate.hurry.lasts(now) && (l.shedsRank(now, r) || l.shut)
-}
-
-// slack multiplies the length and the wait of a short line. While a greedy caller is the cause, the others have time to outlast its first requests.
-func (l *line) slack(now clock.Time, r rank) int {
-	if r != greedy && now < l.greedyUntil {
-		return 6
-	}
-	return 1
-}
-
-func (l *line) room(now clock.Time, r rank) int {
-	if l.shut {
-		return 0
-	}
-	return l.slack(now, r) * (noiseCount + int(min(l.limit(now, r), l.inFlight(now))))
-}
-
 func (l *line) join(now clock.Time, t *Ticket) bool {
 	switch {
-	case l.short(now, t.rank) && l.waiting[t.rank].Len() >= l.room(now, t.rank):
+	case l.short(now, t.rank) && l.full(now, t.rank):
 		l.noteRefusal(now)
 		if t.rank = probed; t.expires.Sub(now) < probeTime || !l.gate.startProbe(now) {
 			return false
@@ -194,11 +185,14 @@ func (l *line) advance(now clock.Time) {
 	if waited < longWait || waited < l.longest*7/8 {
 		l.lastShort, l.longest = now, waited
 	}
+	if waited < growingWait {
+		l.growsFrom, l.queuedThen = now, l.window.queued
+	}
 	l.longest = max(l.longest, waited)
 	// Clients allow only so long for the wait and the queue inside together.
 	late := waited+min(l.window.queued, longQueue) > LongestWait+longQueue/2
 	lasting := waited > 2*shortQueue && l.shedding.lasts(now) || waited > longWait/2 && now < l.gate.shedUntil[l.priority+1]
-	if late || lasting || l.crowded(now) || now.Sub(l.lastShort) > standingAfter {
+	if late || lasting || l.grows(now, waited) || l.causesStorm(now) || l.crowded(now) || now.Sub(l.lastShort) > standingAfter {
 		l.shedding.begin(now)
 		l.shed(now)
 	}
@@ -219,7 +213,7 @@ func (l *line) advance(now clock.Time) {
 			} else if now >= t.expires {
 				l.shedding.begin(now)
 				l.noteRefusal(now)
-			} else if r != probed && l.short(now, r) && (now.Sub(t.arrived) > time.Duration(l.slack(now, r))*shortQueue || waiters.Len() > 2*l.room(now, r)) {
+			} else if l.overstays(now, t) {
 				l.noteRefusal(now)
 			} else {
 				break
@@ -227,6 +221,12 @@ func (l *line) advance(now clock.Time) {
 			l.remove(t).over()
 		}
 	}
+}
+
+// grows lets the lines of many gateways begin to shed together. One that began early would give way to the others, which then might never.
+func (l *line) grows(now clock.Time, waited time.Duration) bool {
+	return waited > longWait && now.Sub(l.growsFrom) > growingAfter && l.window.queued > l.queuedThen+shortQueue &&
+		l.calmFor > time.Second && l.callers.surges(now, l.callers.asked, l.window.rate*6/5)
 }
 
 // surplus counts the waiters that accept only a tight queue even before the line sheds.
@@ -259,7 +259,9 @@ func (l *line) next(now clock.Time) (*Ticket, float64) {
 			return nil, 0
 		}
 		t := l.waiting[r].Front().Value.(*Ticket)
-		if newest && r != retried {
+		if newest && r == retried && l.turns%retryShare == 0 {
+			t = mostRetried(&l.waiting[r])
+		} else if newest && r != retried {
 			t = l.waiting[r].Back().Value.(*Ticket)
 		}
 		// Once the load has fallen, the backlog must leave room for requests that have yet to come.
@@ -270,6 +272,15 @@ func (l *line) next(now clock.Time) (*Ticket, float64) {
 		return t, limit
 	}
 	return nil, 0
+}
+
+func mostRetried(waiters *list.List) (most *Ticket) {
+	for e, n := waiters.Front(), 0; e != nil && n < oldestRetries; e, n = e.Next(), n+1 {
+		if t := e.Value.(*Ticket); most == nil || t.Retries > max(most.Retries, oftenRetried) {
+			most = t
+		}
+	}
+	return most
 }
 
 // abandoned counts a client that has left. Impatient clients never let a wait expire, but they leave in numbers.
@@ -290,6 +301,7 @@ func (l *line) abandoned(now clock.Time, t *Ticket, queued time.Duration) {
 	if l.left.add(now); l.left.recent(now) > noiseCount+l.window.rate*rateSpan.Seconds()/leavingShare {
 		l.gate.noteImpatient(now)
 		l.gate.hurry.begin(now)
+		l.gate.leavingUntil = l.gate.hurry.until
 		l.shedding.begin(now)
 		l.shed(now)
 	}
@@ -298,16 +310,19 @@ func (l *line) abandoned(now clock.Time, t *Ticket, queued time.Duration) {
 func (l *line) leave(now clock.Time, t *Ticket) {
 	switch {
 	case t.InFlight():
-		if t.ahead = 0; l.flight.counts(t) {
+		if t.ahead = 0; l.flight.counts(t.started) {
 			l.lastEnd = now
 		}
-		l.flight.end(t)
+		l.flight.end(t.started)
+		l.gate.shared.flight.end(t.counted)
 		l.gate.inFlight--
 		l.gate.ended++
 	case t.place != nil:
 		l.remove(t)
 	}
-	if l.waiters > 0 {
+	if l.gate.shared.lasts(now) {
+		l.gate.passOn(now)
+	} else if l.waiters > 0 {
 		l.advance(now)
 	}
 }

@@ -183,7 +183,7 @@ func (s scenario) run(seed uint64, seconds int) []second {
 		delete(m.later, m.now)
 		for i := 0; at%tick == 0 && i < len(m.front); i++ {
 			if gate := &m.front[i].gate; gate.Watchful(m.now) {
-				gate.Tick(m.now, time.Unix(int64(seed)*3, int64(at)), false)
+				gate.Tick(m.now, time.Unix(int64(seed)*3, int64(at)), Ample)
 			}
 		}
 		tally := m.second(m.now)
@@ -263,7 +263,7 @@ func (m *model) attempt(j *job) {
 		}
 		m.after(j.queued, func() { m.enqueue(j) })
 	}
-	j.ticket = Ticket{URL: j.url, Priority: m.priorities[j.route], Caller: j.caller, Retry: j.retries > 0}
+	j.ticket = Ticket{URL: j.url, Priority: m.priorities[j.route], Caller: j.caller, Retries: j.retries}
 	if !j.limiter.WantsDetails(m.now) {
 		j.ticket.URL.Details = nil
 	}

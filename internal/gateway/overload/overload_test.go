@@ -216,23 +216,15 @@ func TestNothingIsRefusedAtAStart(t *testing.T) {
 			"a step, and a jam": {during(0, 5, 0.05, 0.8), during(5, 6, 0.3, 1)},
 		} {
 			s.load, s.speed = c[0], c[1]
-			var wrong error
 			if refused := sum(s.run(0, 16)).refused; refused > 0 {
-				wrong = fmt.Errorf("%s, %s: %d refused", name, trouble, refused)
-			}
-			if name == "half slow" && trouble == "a poor first plan" {
-				knownbug.Expect(t, "slow-routes-are-shed-early", wrong)
-			} else if wrong != nil {
-				t.Error(wrong)
+				t.Errorf("%s, %s: %d refused", name, trouble, refused)
 			}
 		}
 	}
 }
 
-// Some requests then wait at the gateway, in place of the queue inside.
 func TestABriefStallAddsLittleToItsOwnLength(t *testing.T) {
 	t.Parallel()
-	var many error
 	for name, s := range clusters {
 		s.load, s.speed = always(0.7), func(at time.Duration) float64 {
 			if at > 5*time.Second && at%(2*time.Second) < 300*time.Millisecond {
@@ -245,10 +237,9 @@ func TestABriefStallAddsLittleToItsOwnLength(t *testing.T) {
 			t.Errorf("%s: %d were refused, and the slowest took %v", name, all.refused, all.percentile(100))
 		}
 		if all.waited > all.done/1000 {
-			many = fmt.Errorf("%s: %d of %d waited", name, all.waited, all.done)
+			t.Errorf("%s: %d of %d waited", name, all.waited, all.done)
 		}
 	}
-	knownbug.Expect(t, "a-brief-stall-makes-many-wait", many)
 }
 
 func TestRoutesShareAnOverloadByTheirDemand(t *testing.T) {
@@ -282,12 +273,17 @@ func TestHundredsOfGatewaysKeepTheQueueShort(t *testing.T) {
 	record := s.run(0, 35)
 	steady, late := sum(record[22:26]), sum(record[32:])
 	rate, backlog := float64(steady.done)/4/s.capacity, float64(steady.inFlight)/s.capacity
-	if rate < 0.95 || backlog > 1 || late.refused > 0 {
-		t.Errorf("rate %.2f, backlog %.1f s, %d refused late", rate, backlog, late.refused)
+	if rate < 0.95 || backlog > 0.3 || steady.percentile(50) > 3*shortQueue || late.refused > 0 {
+		t.Errorf("rate %.2f, backlog %.1f s, p50 %v, %d refused late", rate, backlog, steady.percentile(50), late.refused)
 	}
+}
+
+func TestHundredsOfGatewaysKeepTheQueueShortWithHalfTheCPU(t *testing.T) {
+	t.Parallel()
+	s := scenario{capacity: 12000, gateways: 600, hops: 1, load: always(0.7), speed: during(5, 30, 0.5, 1)}
 	var wrong error
-	if backlog > 0.3 || steady.percentile(50) > 3*shortQueue {
-		wrong = fmt.Errorf("backlog %.1f s, p50 %v", backlog, steady.percentile(50))
+	if p50 := sum(s.run(0, 30)[22:26]).percentile(50); p50 > 3*shortQueue {
+		wrong = fmt.Errorf("p50 %v", p50)
 	}
 	knownbug.Expect(t, "shedding-spreads-slowly", wrong)
 }

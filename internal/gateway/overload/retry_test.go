@@ -1,11 +1,8 @@
 package overload
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 // The backlog of retries outlasts the overload by up to a minute. New requests must not notice it.
@@ -33,12 +30,7 @@ func TestRetriesDoNotStarveInAClosedLoop(t *testing.T) {
 		load: always(0), speed: always(1),
 	}
 	all := sum(s.run(0, 100))
-	var starved error
-	if all.gaveUp > 0 {
-		starved = fmt.Errorf("%d gave up", all.gaveUp)
-	}
-	knownbug.Expect(t, "a-few-retries-starve", starved)
-	if all.gaveUp > all.done/10000 || all.refused == 0 || float64(all.done) < 0.95*100*s.capacity {
+	if all.gaveUp > 0 || all.refused == 0 || float64(all.done) < 0.95*100*s.capacity {
 		t.Errorf("%d were done and %d gave up, after %d refusals", all.done, all.gaveUp, all.refused)
 	}
 }

@@ -100,10 +100,11 @@ func (w *window) observe(now clock.Time, ahead float64, queued, work time.Durati
 //
 // To one gateway a queue and a delay that load does not cause look the same, but a queue does not outlast a cut in every
 // gateway's rate. So all lines give up their excuses on the beat. A line that then serves less than it used to excuses the delay that remains.
-func (w *window) excuse(beat time.Duration) {
+// Settled says that it has been shedding for a while. If not, a long queue is the backlog of the onset, which cannot drain in time.
+func (w *window) excuse(beat time.Duration, settled bool) {
 	switch {
 	case beat < drainTime/2:
-		w.excused, w.draining = 0, true
+		w.excused, w.draining = 0, settled || w.queue() < longQueue
 	case beat >= drainTime && w.draining:
 		if w.draining = false; w.ahead < w.usualFlight(w.queue()) {
 			lost := 1 - w.ahead/w.usualFlight(w.queue())

@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 const (
 	// OpPlanBackup starts, changes or stops the store's continuous backup.
-	OpPlanBackup = rpc.Op[kv.BackupPlan, struct{}](130)
+	OpPlanBackup = rpc.Op[manage.BackupPlan, struct{}](130)
 	// OpNoteTable says that records were put into a table from a backup, so that the managers read which schemas it has.
 	OpNoteTable = rpc.Op[CopiedTable, struct{}](131)
 )
@@ -56,7 +56,7 @@ func (h *BackupHealth) OldestSecond() string {
 }
 
 // PlanBackup replaces the plan of the continuous backup. The zero plan stops it.
-func (c *Client) PlanBackup(ctx context.Context, plan kv.BackupPlan) error {
+func (c *Client) PlanBackup(ctx context.Context, plan manage.BackupPlan) error {
 	return send(ctx, c, OpPlanBackup, plan)
 }
 

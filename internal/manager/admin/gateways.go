@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 
+	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -15,6 +16,9 @@ type Gateways struct {
 	Routes []string
 	// Keys says where each route's requests carry their key. A manager of v0.8.0 sends none.
 	Keys []RouteKey
+	// CallerHeader and CredentialHeaders are the program's.
+	CallerHeader      string
+	CredentialHeaders []string
 	// Owners holds what route.Directory.Owners returns for each module that Keys names.
 	Owners map[string]map[string]float32
 	// List includes the machines that are down, since health checks learn of their return sooner.
@@ -31,7 +35,9 @@ type RouteKey struct {
 
 // Gateway is one machine's public port.
 type Gateway struct {
-	Machine, URL string
+	Machine, URL, Zone string
+	// Incarnation changes when its node restarts. A manager of v0.8.0 sends neither this nor the Zone.
+	Incarnation control.Incarnation
 	// Weights says for each route how many of its requests the machine should get, as a part of the most that any gets.
 	Weights []float32
 }

@@ -8,7 +8,8 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/replica"
-	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/backup/backupfile"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -45,12 +46,12 @@ func (c *Client) beginGeneration(ctx context.Context, next Generation) error {
 }
 
 // RestoreStore loads a backup into the store, in a new generation.
-func (c *Client) RestoreStore(ctx context.Context, store *kv.Client, backup io.ReadSeeker) error {
-	seal, err := kv.SealOfBackup(backup)
+func (c *Client) RestoreStore(ctx context.Context, store *manage.Client, backup io.ReadSeeker) error {
+	seal, err := backupfile.Seal(backup)
 	if err != nil {
 		return err
 	}
-	attempt := kv.NewAttempt()
+	attempt := manage.NewAttempt()
 	return store.RestoreAs(ctx, attempt, backup, func(ctx context.Context) error { return c.FinishRestore(ctx, attempt, seal) })
 }
 
@@ -62,7 +63,7 @@ func (c *Client) recoverShard(ctx context.Context, members, dead []string) error
 		return s.Bootstrapped || s.Unreachable && !slices.Contains(dead, s.Address)
 	}
 	if !slices.ContainsFunc(group.Statuses(ctx), mayHaveDisk) {
-		return errors.New("the shard has no disk left to recover from; start its servers empty, and " + kv.AfterLoss)
+		return errors.New("the shard has no disk left to recover from; start its servers empty, and " + manage.AfterLoss)
 	}
 	goesBack := !group.Serves(ctx)
 	if goesBack {
@@ -91,7 +92,7 @@ func (c *Client) requireStoreRelease(ctx context.Context) error {
 	if err != nil || shards == nil {
 		return err
 	}
-	store := kv.NewClient(c.dialer(), 0)
+	store := manage.NewClient(c.dialer(), 0)
 	defer store.Close()
 	return store.RequireRelease(ctx, shards)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -96,7 +97,7 @@ func (c *Client) Replace(ctx context.Context, old, fresh string) error {
 }
 
 func (c *Client) replaceInShard(ctx context.Context, members []string, old, fresh string) error {
-	store := kv.NewClient(c.dialer(), 0)
+	store := manage.NewClient(c.dialer(), 0)
 	defer store.Close()
 	group := c.group(pki.Store, members)
 	letGo, err := c.holdSpare(ctx, old, fresh)

@@ -81,6 +81,9 @@ type Deploy struct {
 	Urgent bool `cbor:",omitempty"`
 	// Patience is how long green may take to be ready; 0 means five minutes.
 	Patience time.Duration
+	// Since, if set, is the next version number as it was when the command began. A rollback from that number on
+	// drops the deploy, as it would have had the deploy arrived at once. A manager of v0.8.0 drops only those that have arrived.
+	Since uint64 `cbor:",omitempty"`
 	// To, if set, is the version whose build a rollback restores.
 	To uint64
 	// WithSettings makes a rollback to another binary restore that version's settings too.

@@ -8,13 +8,14 @@ import (
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 const (
 	// OpOrderRestore lets a restore from a continuous backup enter a phase, unless it has been displaced or cancelled.
-	OpOrderRestore = rpc.Op[kv.RestoreOrder, struct{}](155)
+	OpOrderRestore = rpc.Op[manage.RestoreOrder, struct{}](155)
 	// OpBeginCopy logs what a table is about to be given, and returns the version as which that may be written.
 	OpBeginCopy = rpc.Op[TableCopy, uint64](156)
 	// OpCompleteSeal returns a shard's seal with all that the managers have logged, and may not have copied to it yet.
@@ -30,7 +31,7 @@ type TableCopy struct {
 }
 
 // OrderRestore implements restore.Managers.
-func (c *Client) OrderRestore(ctx context.Context, order kv.RestoreOrder) error {
+func (c *Client) OrderRestore(ctx context.Context, order manage.RestoreOrder) error {
 	return sendUpgraded(ctx, c, "a restore from a continuous backup", OpOrderRestore, order)
 }
 
@@ -41,7 +42,7 @@ func (c *Client) Restoring(ctx context.Context) (bool, error) {
 }
 
 // BackupHistory is an archive.Choice's Own.
-func (c *Client) BackupHistory(ctx context.Context) (kv.BackupHistory, error) {
+func (c *Client) BackupHistory(ctx context.Context) (manage.BackupHistory, error) {
 	health, err := call(ctx, c, OpCheckStore, struct{}{})
 	return health.History, err
 }
@@ -73,7 +74,7 @@ func callForCopy[In, Out any](ctx context.Context, c *Client, op rpc.Op[In, Out]
 }
 
 // BackUpStore writes a backup of the store, with the tables' fields and expiries as the managers have them.
-func (c *Client) BackUpStore(ctx context.Context, store *kv.Client, w io.Writer) error {
+func (c *Client) BackUpStore(ctx context.Context, store *manage.Client, w io.Writer) error {
 	return store.BackupSealed(ctx, w, func(seal []byte) ([]byte, error) {
 		complete, err := call(ctx, c, OpCompleteSeal, seal)
 		if OpCompleteSeal.LackedBy(err) {

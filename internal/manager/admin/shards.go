@@ -11,6 +11,7 @@ import (
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -22,7 +23,7 @@ const shardPatience = time.Second
 const Reachable = "reachable"
 
 // ShardHealth asks every server in a map, which may be nil, for its state.
-func ShardHealth(ctx context.Context, dialer *rpc.Dialer, store *kv.Client, stores *kv.Map) [][]Replica {
+func ShardHealth(ctx context.Context, dialer *rpc.Dialer, store *manage.Client, stores *kv.Map) [][]Replica {
 	if stores == nil {
 		return nil
 	}
@@ -94,7 +95,7 @@ type StoreHealth struct {
 	// Backup is nil unless the store has a continuous backup.
 	Backup *BackupHealth `json:"backup,omitempty"`
 	// History is given only by OpCheckStore.
-	History kv.BackupHistory `cbor:"history,omitzero" json:"-"`
+	History manage.BackupHistory `cbor:"history,omitzero" json:"-"`
 }
 
 // Problem returns the gravest thing that is wrong, or "".

@@ -138,9 +138,10 @@ func (m Machine) Trouble() string {
 	troubles := []string{m.Problem}
 	for _, p := range m.Processes {
 		if p.Crashes > 0 {
-			troubles = append(troubles, fmt.Sprintf("crashes of version %d: %d", p.Version, p.Crashes))
+			troubles = append(troubles, fmt.Sprintf("crashes of version %d: %d", p.Version, p.Crashes), p.Problem)
+		} else if p.Problem != "" {
+			troubles = append(troubles, fmt.Sprintf("version %d: %s", p.Version, p.Problem))
 		}
-		troubles = append(troubles, p.Problem)
 	}
 	return strings.Join(slices.DeleteFunc(troubles, func(s string) bool { return s == "" }), "; ")
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -41,20 +42,20 @@ var (
 		uint16(admin.OpNoteTable):       "restore a table",
 	}
 	storeDeeds = map[uint16]string{
-		uint16(kv.OpAwait): "", uint16(kv.OpDescribe): "", uint16(kv.OpSubscribe): "", uint16(kv.OpInspect): "", uint16(kv.OpUsage): "",
-		uint16(kv.OpHeat): "", uint16(kv.OpWallClock): "", uint16(kv.OpLastCommit): "", uint16(kv.OpSpaces): "",
-		uint16(kv.OpSeen): "", uint16(kv.OpRecall): "",
+		uint16(kv.OpAwait): "", uint16(kv.OpDescribe): "", uint16(kv.OpSubscribe): "", uint16(manage.OpInspect): "", uint16(manage.OpUsage): "",
+		uint16(manage.OpHeat): "", uint16(manage.OpWallClock): "", uint16(manage.OpLastCommit): "", uint16(kv.OpSpaces): "",
+		uint16(kv.OpSeen): "", uint16(manage.OpRecall): "",
 
 		kv.OpGet: "read records", kv.OpSwap: "write records", kv.OpSwapRelayed: "write records", kv.OpPost: "write records",
-		kv.OpTend:              "write records",
-		uint16(kv.OpSnapshot):  "read a whole shard",
-		uint16(kv.OpFound):     "found a shard",
-		uint16(kv.OpConfigure): "configure a shard",
-		uint16(kv.OpHold):      "hold a shard",
-		uint16(kv.OpStop):      "stop a shard",
-		uint16(kv.OpVacate):    "empty a store server",
-		uint16(kv.OpRestore):   "restore a shard",
-		uint16(kv.OpHandOver):  "move a shard's lead",
+		kv.OpTend:                 "write records",
+		uint16(manage.OpSnapshot): "read a whole shard",
+		uint16(kv.OpFound):        "found a shard",
+		uint16(kv.OpConfigure):    "configure a shard",
+		uint16(manage.OpHold):     "hold a shard",
+		uint16(manage.OpStop):     "stop a shard",
+		uint16(manage.OpVacate):   "empty a store server",
+		uint16(manage.OpRestore):  "restore a shard",
+		uint16(manage.OpHandOver): "move a shard's lead",
 	}
 	serviceDeeds = map[string]string{"logs": "read logs or failures", "profile": "take a profile", "blob": "download a binary", "blob-upload": "upload a binary"}
 )

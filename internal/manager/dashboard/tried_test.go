@@ -24,3 +24,15 @@ func TestWhatCopiesShowedIsOnThePageWholeAndAsText(t *testing.T) {
 		}
 	}
 }
+
+func TestThePageNamesChangedSettingsAndTheVersionThatCannotStart(t *testing.T) {
+	var v dashboard.View
+	v.Rollouts = []admin.Rollout{{Version: 2, State: admin.Starting, Settings: "mail.<host>"}}
+	v.Machines = []admin.Machine{{Name: "a", State: admin.MachineUp, Processes: []admin.Process{{Version: 1}, {Version: 2, Problem: "no database"}}}}
+	page := string(must.Have(dashboard.Render("", showing(v)))(t).Body)
+	for _, want := range []string{"Settings: mail.<host>", "version 2: no database"} {
+		if !strings.Contains(page, html.EscapeString(want)) {
+			t.Errorf("the page lacks %q", want)
+		}
+	}
+}

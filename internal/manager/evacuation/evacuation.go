@@ -36,6 +36,8 @@ type Machine struct {
 	Cores, CPU float64
 	// Loss is the share of its packets that it has lately lost: of its datagrams, and of its TCP segments.
 	Loss [2]float64
+	// Rare says of each that it is of very few packets. That cannot make a zone lossy, but keeps one so that has lost its work.
+	Rare [2]bool
 	// Ready says that it runs all its modules of the serving version, and can reach the rest.
 	Ready bool
 	// Overloaded says that requests leave it no CPU.
@@ -176,7 +178,7 @@ func (c *Controller) findLossy() string {
 		var worst string
 		var most, second float64
 		for zone, machines := range c.zones {
-			loss := medianLoss(machines, kind)
+			loss := medianLoss(machines, kind, zone == c.lossy)
 			if loss > most {
 				worst = zone
 			}
@@ -189,10 +191,12 @@ func (c *Controller) findLossy() string {
 	return ""
 }
 
-func medianLoss(machines []Machine, kind int) float64 {
+func medianLoss(machines []Machine, kind int, rareCounts bool) float64 {
 	losses := make([]float64, len(machines))
 	for i, m := range machines {
-		losses[i] = m.Loss[kind]
+		if rareCounts || !m.Rare[kind] {
+			losses[i] = m.Loss[kind]
+		}
 	}
 	slices.Sort(losses)
 	return losses[(len(losses)-1)/2]

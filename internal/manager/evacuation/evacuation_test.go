@@ -144,3 +144,13 @@ func TestDrainedMachinesAreNoRoomForALossyZonesWork(t *testing.T) {
 	w.zones["a"].Loss[1] = 0.02
 	w.after(1, "a", 0)
 }
+
+func TestAFewLostPacketsKeepAZoneLossyButMakeNoneSo(t *testing.T) {
+	w := newWorld(t, 0.5, "a", "b", "c")
+	w.zones["a"].Loss[0], w.zones["a"].Rare[0] = 0.01, true
+	w.after(30, "a", 0)
+	w.zones["a"].Rare[0] = false
+	w.after(1, "a", 1)
+	w.zones["a"].Rare[0] = true
+	w.after(60, "a", 1)
+}

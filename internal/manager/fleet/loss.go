@@ -14,6 +14,8 @@ const (
 	mostLoss = 0.02
 	// assumedPackets are taken to have arrived, so that a node with no traffic comes to have no loss.
 	assumedPackets = 100
+	// fewLost packets may go astray by chance, as when connections open and close.
+	fewLost = 3
 )
 
 func (n *node) notePackets(report control.Report) {
@@ -33,4 +35,9 @@ func (n Node) RecentLoss() (shares [2]float64) {
 		shares[kind] = float64(p.Lost / (p.All + assumedPackets))
 	}
 	return shares
+}
+
+// RareLoss reports, for each share of RecentLoss, whether it comes from too few packets to prove anything.
+func (n Node) RareLoss() [2]bool {
+	return [2]bool{n.packets[0].Lost < fewLost, n.packets[1].Lost < fewLost}
 }

@@ -8,10 +8,11 @@ import (
 )
 
 const (
-	// stealMemory is the time over which a report's stolen time fades. One stall must not move a machine's keys.
-	stealMemory = 20 * time.Second
+	// stealMemory is the time over which a report's stolen time fades. On real hosts the last second foretells the next
+	// ones best, and a longer memory finds half as many of the slow round trips (journal/stalling-hosts.md).
+	stealMemory = 1500 * time.Millisecond
 	// assumedSeconds are taken to have been granted, so that a machine that is left nearly idle comes to be tried again.
-	assumedSeconds = 0.5
+	assumedSeconds = 0.1
 )
 
 func (n *node) noteSteal(report control.Report) {

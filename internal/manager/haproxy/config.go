@@ -19,6 +19,8 @@ const (
 	planSection = "\nbackend " + planTable + " "
 	// backend holds every gateway.
 	backend = "placewell"
+	// slotsTable leads from a slot's number to its server.
+	slotsTable = backend
 )
 
 // routingOf returns the backend's rules, which find a request's route and bucket, and follow the choice that the operator's part makes.
@@ -30,9 +32,11 @@ func routingOf(rules []rule) string {
 			fmt.Fprintf(&text, "    tcp-request content set-var(txn.hash) %s,xxh64,and(%d) if { var(txn.route) -m int %d }\n", r.key, route.KeyBuckets-1, routeList(r.route))
 		}
 	}
+	// A use-server rule would compare the name of every slot, which is a quarter of a request's cost.
 	for _, choice := range []string{"first", "second"} {
-		fmt.Fprintf(&text, "    use-server %s%%[var(txn.%s)] if { var(txn.%[2]s) -m int gt 0 }\n", slotPrefix, choice)
+		fmt.Fprintf(&text, "    stick match var(txn.%s) table %s\n", choice, slotsTable)
 	}
+	fmt.Fprintf(&text, "    force-persist if { nbsrv,table_gpt0(%s) -m int 1 }\n", planTable)
 	return text.String()
 }
 
@@ -46,6 +50,7 @@ func render(routing string, slots []slot, healthFile string) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "\nbackend %s from common\n", stamp(routing, slots))
 	fmt.Fprintf(&text, "\nbackend %s from gateways\n%s", backend, routing)
+	fmt.Fprintf(&text, "    stick-table type integer size %d nopurge\n", mostSlots)
 	fmt.Fprintf(&text, "    load-server-state-from-file local\n    server-state-file-name '%s'\n", strings.ReplaceAll(healthFile, "'", `'\''`))
 	for first := 0; first < len(slots); {
 		s, next, options := slots[first], first+1, ""

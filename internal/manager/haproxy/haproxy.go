@@ -17,7 +17,9 @@ import (
 	"net"
 	"net/netip"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -45,6 +47,7 @@ type Proxy struct {
 
 	known map[string]*located // by URL
 	table table
+	warm  warmth
 	// has holds the entries that HAProxy's table has been given.
 	has map[uint32]uint32
 }
@@ -73,7 +76,7 @@ func (p *Proxy) Update(ctx context.Context, gateways *admin.Gateways) (result Re
 	if err != nil {
 		return result, err
 	}
-	routing := routingOf(rulesOf(gateways))
+	routing := routingOf(rulesOf(gateways)) + callerRules(gateways)
 	commands, enough := seat(slots, list)
 	if !enough || !slices.Contains(loaded, stamp(routing, slots)) {
 		if slots, err = p.reload(ctx, routing, slots, list, healthFile); err != nil {
@@ -93,8 +96,10 @@ func (p *Proxy) Update(ctx context.Context, gateways *admin.Gateways) (result Re
 		return result, err
 	}
 	result.count(slots, list)
-	p.table = p.table.next(gateways, byMachine(slots, list))
-	return result, p.fill(ctx)
+	slotOf := byMachine(slots, list)
+	p.warm = p.warm.next(gateways.List, slotOf)
+	p.table = p.table.next(gateways, slotOf)
+	return result, p.fill(ctx, len(slots))
 }
 
 func (r *Result) count(slots []slot, list []located) {
@@ -123,7 +128,10 @@ func (p *Proxy) inspect(ctx context.Context) (_ []slot, backends []string, _ err
 		return nil, nil, fmt.Errorf("%s is not the master socket of an HAProxy that is serving; it answered %.80q", p.Socket, state)
 	}
 	names, err := p.run(ctx, []string{"show backend"})
-	return parseSlots(state), strings.Fields(names), err
+	if backends = strings.Fields(names); err == nil && !slices.Contains(backends, backend) { // It would be taken for a reason to reload.
+		err = fmt.Errorf("HAProxy did not list its backends; it answered %.80q", names)
+	}
+	return parseSlots(state), backends, err
 }
 
 // reload returns the new worker's slots. It puts the old text back if HAProxy does not take the new, so that it can still restart.
@@ -155,23 +163,24 @@ func (p *Proxy) reload(ctx context.Context, routing string, slots []slot, list [
 }
 
 // fill sets the entries that HAProxy lacks. A worker starts with none, and until it has them sends each request to any gateway.
-func (p *Proxy) fill(ctx context.Context) error {
-	set := func(key, value uint32) string {
-		return fmt.Sprintf("set table %s key %d data.gpt0 %d", planTable, key, value)
-	}
+func (p *Proxy) fill(ctx context.Context, slots int) error {
 	token, err := p.run(ctx, []string{fmt.Sprintf("show table %s key %d", planTable, tokenEntry)})
 	if err != nil {
 		return err
 	}
 	var commands []string
 	if p.has == nil || !strings.HasSuffix(token, fmt.Sprintf(" gpt0=%d", p.has[tokenEntry])) {
+		first, err := p.firstCommands(ctx, slots)
+		if err != nil {
+			return err
+		}
 		p.has = map[uint32]uint32{tokenEntry: rand.Uint32()}
-		commands = []string{"clear table " + planTable, set(tokenEntry, p.has[tokenEntry])}
+		commands = append(first, setEntry(tokenEntry, p.has[tokenEntry]))
 	}
 	keys := p.table.changes(p.has)
 	for _, key := range keys[:min(len(keys), mostEntries)] {
 		p.has[key] = p.table.entries[key]
-		commands = append(commands, set(key, p.has[key]))
+		commands = append(commands, setEntry(key, p.has[key]))
 	}
 	answer, err := p.run(ctx, commands)
 	if err == nil && answer != "" {
@@ -181,6 +190,27 @@ func (p *Proxy) fill(ctx context.Context) error {
 		p.has = nil
 	}
 	return err
+}
+
+func setEntry(key, value uint32) string {
+	return fmt.Sprintf("set table %s key %d data.gpt0 %d", planTable, key, value)
+}
+
+var maxConn = regexp.MustCompile(`(?m)^Maxconn: (\d+)$`)
+
+// firstCommands returns what a worker is told once.
+func (p *Proxy) firstCommands(ctx context.Context, slots int) ([]string, error) {
+	info, err := p.run(ctx, []string{"show info"})
+	found := maxConn.FindStringSubmatch(info)
+	if found == nil {
+		return nil, errors.Join(errors.New("HAProxy did not say how many connections it takes"), err)
+	}
+	most, _ := strconv.Atoi(found[1]) // It is all digits.
+	commands := []string{"clear table " + planTable, setEntry(crowdedEntry, uint32(most*7/8))}
+	for number := 1; number <= slots; number++ {
+		commands = append(commands, fmt.Sprintf("set table %s key %d data.server_id %[2]d", slotsTable, number))
+	}
+	return commands, nil
 }
 
 // run gives commands to the worker, and returns all that it answers.

@@ -22,6 +22,9 @@ import (
 	"github.com/placewell/placewell/internal/manager/admin"
 )
 
+// openFiles leaves room for the checks of two kinds of slots, and for some hundreds of clients.
+const openFiles = 2500
+
 // running is a real HAProxy with the shipped file.
 type running struct {
 	*Proxy
@@ -44,7 +47,7 @@ func start(t *testing.T) running {
 	text, _, _ := strings.Cut(string(must.Get(os.ReadFile("../../../deploy/haproxy.cfg"))), "    server gateway1")
 	text = strings.NewReplacer("user haproxy\n", "\n", "group haproxy\n", "\n", "/run/haproxy-", "").Replace(text) // These need root.
 	must.Pass(t, os.WriteFile(r.File, []byte(strings.ReplaceAll(text, "10.0.0.100:80", front)), 0o600))
-	cmd := exec.Command(program, "-W", "-db", "-n", "200", "-S", r.Socket, "-f", r.File)
+	cmd := exec.Command("sh", "-c", fmt.Sprintf(`ulimit -n %d; exec "$0" "$@"`, openFiles), program, "-W", "-db", "-S", r.Socket, "-f", r.File)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	must.Pass(t, cmd.Start())
 	t.Cleanup(func() {

@@ -73,6 +73,22 @@ func keyExpression(path, param string) string {
 	return fmt.Sprintf("url_param(%s),url_dec(1)", param)
 }
 
+// callerRules returns the rules that name a request's caller. They tell apart any two that a gateway does, so that none is throttled for another.
+func callerRules(gateways *admin.Gateways) string {
+	const rule = "    tcp-request content set-var-fmt(txn.caller) "
+	var values, tests []string
+	for _, name := range append([]string{"Authorization"}, gateways.CredentialHeaders...) {
+		if plainParam.MatchString(name) {
+			values, tests = append(values, "%[req.fhdr("+name+",1)]"), append(tests, "{ req.fhdr("+name+") -m found }")
+		}
+	}
+	text := rule + "from:%[src]:%[req.fhdr(x-forwarded-for)]\n" + rule + "with:" + strings.Join(values, ":") + " if " + strings.Join(tests, " || ") + "\n"
+	if name := gateways.CallerHeader; plainParam.MatchString(name) {
+		text += rule + "named:%[req.fhdr(" + name + ")] if { req.fhdr(" + name + "),length gt 0 }\n"
+	}
+	return text
+}
+
 func newRule(route int, method, host, path string) rule {
 	r := rule{route: route}
 	r.require(host != "", "req.hdr(host),field(1,:) -m str "+host)

@@ -17,8 +17,6 @@ const (
 	leastSlots, mostSlots = 1024, 9999
 	// A slot that is given up rests, since its last requests may yet leave it connections to its former address.
 	slotRest = 10 * time.Minute
-	// A gateway that has just passed its health check gets firstShare of its requests, and all of them after slowStart.
-	firstShare, slowStart = 0.05, 20 * time.Second
 )
 
 var (
@@ -41,6 +39,10 @@ type slot struct {
 	inUse, up bool
 	// age is how long it has been up, down or out of use.
 	age time.Duration
+	// refuses says that the gateway itself failed its last check, by a status or by a closed port.
+	refuses bool
+	// warm says that it needs no slow start.
+	warm bool
 	// machine is set once the slot is known to lead to it.
 	machine string
 	// state is its line of `show servers state`.
@@ -49,8 +51,8 @@ type slot struct {
 
 // parseSlots reads the answer to `show servers state`, and passes over the servers that are not slots.
 func parseSlots(answer string) (slots []slot) {
-	const name, address, operation, admin, age, port, tls = 3, 4, 5, 6, 9, 18, 20
-	const forcedMaintenance = 1
+	const name, address, operation, admin, age, check, port, tls = 3, 4, 5, 6, 9, 10, 18, 20
+	const forcedMaintenance, closedPort, badStatus = 1, 8, 17
 	for line := range strings.Lines(answer) {
 		f := strings.Fields(line)
 		if len(f) <= tls || f[name] != slotPrefix+strconv.Itoa(len(slots)+1) {
@@ -61,7 +63,7 @@ func parseSlots(answer string) (slots []slot) {
 		slots = append(slots, slot{
 			endpoint: endpoint{netip.AddrPortFrom(ip, uint16(number(port))), number(tls) == 1}, number: len(slots) + 1,
 			inUse: number(admin)&forcedMaintenance == 0, up: number(operation) != 0, age: time.Duration(number(age)) * time.Second,
-			state: strings.TrimSpace(line),
+			refuses: number(check) == closedPort || number(check) == badStatus, state: strings.TrimSpace(line),
 		})
 	}
 	return slots
@@ -74,15 +76,6 @@ func countTLS(slots []slot) (count int) {
 		}
 	}
 	return count
-}
-
-// share returns the part of its requests that the slot's gateway should get for now. One that is down
-// keeps a little, which goes to each request's second choice, so that it is used again even if this program has stopped.
-func (s slot) share() float64 {
-	if !s.up {
-		return firstShare
-	}
-	return min(max(float64(s.age)/float64(slowStart), firstShare), 1)
 }
 
 // seat gives each gateway a slot, and frees the others. It returns the commands that make HAProxy agree, or false if there are too few slots.

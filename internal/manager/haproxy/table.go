@@ -17,6 +17,8 @@ import (
 // weight. A ticket is the decimal number RRFFFFSSSS. F is the slot of the first choice, and S of the second, which
 // gets the request if more than R times as many requests wait at the first.
 //
+// The first list has a 1 for each number of healthy gateways that is too few to be believed.
+//
 // Each keyed module has a list with the slot of each bucket's owner. An entry that is missing reads as 0, which is no slot.
 const (
 	planTable  = "plan"
@@ -25,12 +27,16 @@ const (
 	sizeEntry, ownersEntry = listLength - 1, listLength - 2
 	// tokenEntry holds a random number, which shows that the table has not been lost or filled by another.
 	tokenEntry = sizeEntry
+	// crowdedEntry holds the number of clients' connections from which HAProxy keeps none open.
+	crowdedEntry = ownersEntry
 
 	// noRoute stands for the requests that match no rule.
 	noRoute    = -1
 	mostRoutes = 10_000
 
 	ticketsEach, leastTickets, mostTickets = 8, 256, 1 << 16
+	// A longer search for another zone would give a small one too many second choices.
+	nextFew = 4
 	// A gateway is backed up if backedUp times as many requests wait there as at another of the same weight.
 	backedUp, mostBackedUp = 2, 41
 )
@@ -57,6 +63,13 @@ func (t table) next(gateways *admin.Gateways, slotOf map[string]slot) table {
 	for _, s := range slotOf {
 		most = max(most, s.share())
 	}
+	for healthy := range fewestBelieved(gateways.List, slotOf) {
+		next.entries[uint32(healthy)] = 1
+	}
+	zones := map[int]string{}
+	for _, g := range gateways.List {
+		zones[slotOf[g.Machine].number] = g.Zone
+	}
 	modules := slices.Sorted(maps.Keys(gateways.Owners))
 	for i, module := range modules {
 		owners := t.owners[module]
@@ -74,7 +87,7 @@ func (t table) next(gateways *admin.Gateways, slotOf map[string]slot) table {
 	for r := noRoute; r < min(len(gateways.Routes), mostRoutes); r++ {
 		weights := weightsOf(gateways.List, r, slotOf)
 		next.tickets[r] = deal(t.tickets[r], weights)
-		next.list(r, weights)
+		next.list(r, weights, zones)
 		if r == noRoute {
 			continue
 		}
@@ -140,12 +153,17 @@ func deal(old []int, weights map[int]float64) []int {
 	return tickets
 }
 
-// list makes a route's entries. A ticket's second choice is the next other slot in the list. If there is
-// none it is the first again, and HAProxy takes any gateway while that one is down.
-func (t table) list(route int, weights map[int]float64) {
+// list makes a route's entries. A ticket's second choice is the first of the next few that is in another zone, or else the next
+// other slot in the list. If there is none it is the first again, and HAProxy takes any gateway while that one is down.
+func (t table) list(route int, weights map[int]float64, zones map[int]string) {
 	tickets := t.tickets[route]
 	for i, first := range tickets {
 		second := first
+		for j := 1; second == first && j <= nextFew; j++ {
+			if other := tickets[(i+j)%len(tickets)]; zones[other] != zones[first] {
+				second = other
+			}
+		}
 		for j := 1; second == first && j < len(tickets); j++ {
 			second = tickets[(i+j)%len(tickets)]
 		}

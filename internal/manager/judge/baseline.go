@@ -35,6 +35,9 @@ type Usual struct {
 	All, Recent, Last Requests
 	// Bursts is the part of All that was lost in a few slots, as when a host stalls, and RecentBursts that of Recent.
 	Bursts, RecentBursts float64 `cbor:",omitempty"`
+	// Lately is the share that was being lost at the end.
+	Lately float64 `cbor:",omitempty"`
+	Spells Spells  `cbor:",omitzero"`
 	// LongPolls says that its clients wait long before they give up, if they have at all.
 	LongPolls bool
 	// CPU and InModules are for each request, and Fastest is the latency of the fastest ones. All are in seconds.
@@ -47,6 +50,8 @@ func (u *Usual) add(other Usual) {
 	u.Recent.add(&other.Recent)
 	u.Last.add(&other.Last)
 	u.Bursts, u.RecentBursts = u.Bursts+other.Bursts, u.RecentBursts+other.RecentBursts
+	u.Lately = max(u.Lately, other.Lately)
+	u.Spells = Spells{max(u.Spells.Lasting, other.Spells.Lasting), max(u.Spells.Worst, other.Spells.Worst)}
 	u.LongPolls = u.LongPolls || other.LongPolls
 	if other.CPU.Periods > u.CPU.Periods {
 		u.CPU, u.InModules, u.Fastest = other.CPU, other.InModules, other.Fastest
@@ -64,6 +69,7 @@ func patience(ended Requests) time.Duration {
 }
 
 // baseline leaves out the slots that were struck by a known fault, which say nothing of what is usual.
+// They still show what was being lost at the end, since the fault may go on, and reach further than is known.
 func (r *record) baseline(now, cut clock.Time, struck func(slot) bool) Baseline {
 	b, used, end := Baseline{Routes: map[string]Usual{}, Work: total(r.work), HostCost: r.hostCost()}, map[slot]bool{}, slotOf(cut)
 	for key, l := range r.ledgers(now, func(_ string, ended Requests) time.Duration { return patience(ended) }) {
@@ -71,7 +77,7 @@ func (r *record) baseline(now, cut clock.Time, struck func(slot) bool) Baseline 
 		if len(usual) == 0 {
 			usual = l.slots
 		}
-		u := Usual{All: sum(usual), Recent: sum(usual.last(recentSlots)), Fastest: fastest(usual)}
+		u := Usual{All: sum(usual), Recent: sum(usual.last(recentSlots)), Lately: lately(l.slots), Spells: spellsOf(usual), Fastest: fastest(usual)}
 		u.Bursts, u.RecentBursts = bursts(usual)
 		u.LongPolls = 2*l.polls > l.abandoned || l.abandoned == 0 && u.All.Overdue > 0
 		for n := 2; n <= recentSlots && u.Last.arrived() < 3; n++ {
@@ -85,7 +91,7 @@ func (r *record) baseline(now, cut clock.Time, struck func(slot) bool) Baseline 
 	for index, pattern := range r.patterns {
 		if u, served := b.Routes[routeKey(pattern)]; served {
 			cpu, inModules := r.readings(index, now)
-			u.CPU, u.InModules = levelOf(cpu), levelOf(inModules)
+			u.CPU, u.InModules = levelOf(cpu), levelOf(unsaturated(inModules))
 			b.Routes[routeKey(pattern)] = u
 		}
 	}
@@ -96,31 +102,6 @@ func (r *record) baseline(now, cut clock.Time, struck func(slot) bool) Baseline 
 		}
 	}
 	return b
-}
-
-// bursts counts the requests that were lost in slots far worse than the rest. The new version's bursts prove little, since no slot
-// counts for much, so the old one's must not raise its limit. That holds only if the test would have passed over them too.
-func bursts(slots timeline[Requests]) (all, recent float64) {
-	var shares []float64
-	for _, each := range slots {
-		shares = append(shares, failures(each.value).mean())
-	}
-	typical := quantile(shares, 0.8)
-	limit := lost.limit(DefaultMargins, typical, float64(sum(slots).arrived()))
-	var test shareTest
-	for i, each := range slots {
-		seen := failures(each.value)
-		if test.add(seen, limit); lost.above(seen, limit) >= implausible {
-			continue
-		}
-		if all += seen.sum - typical*seen.n; i >= len(slots)-recentSlots {
-			recent += seen.sum - typical*seen.n
-		}
-	}
-	if slices.Max(test[:]) > 0 {
-		return 0, 0
-	}
-	return all, recent
 }
 
 // regular reports whether a signal came in nearly every few seconds. One that comes in bursts is

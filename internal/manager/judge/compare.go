@@ -29,8 +29,8 @@ type finding struct {
 	text   string
 	// subject is what a deploy would name, in order to exempt it.
 	subject string
-	// late says that it began after a clean start, and early that it is known to have begun with the cut.
-	late, early bool
+	// late says that it began after a clean start, and early that it was there from the cut. Sudden adds that it was not there just before.
+	late, early, sudden bool
 	// open says that a remark may yet become proof, so that the watch should go on.
 	open bool
 }
@@ -107,7 +107,10 @@ func (c *comparison) exempt(subject string) bool {
 
 func (c *comparison) findings() []finding {
 	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(c.ledgers)), func(key string) bool { return c.exempt(c.ledgers[key].pattern) })
-	findings := slices.Concat([]finding{cmp.Or(c.crashes(), c.kills())}, c.tasks())
+	var findings []finding
+	if c.knowsBlue {
+		findings = slices.Concat([]finding{cmp.Or(c.crashes(), c.kills())}, c.tasks())
+	}
 	for _, s := range []*sign{lost, rejected, slow, redirected} {
 		heaviest, affected := weight(0), 0
 		for _, key := range keys {
@@ -128,7 +131,7 @@ func (c *comparison) findings() []finding {
 	// have struck the routes that had too few requests to show when it began.
 	if c.rising || slices.ContainsFunc(findings, func(f finding) bool { return f.late }) {
 		for i := range findings {
-			if f := &findings[i]; f.weight == proven && !f.early {
+			if f := &findings[i]; f.weight == proven && (!f.early || c.rising && !f.sudden) {
 				f.weight, f.text = unexplained, f.text+", and the cause may lie outside it"
 			}
 		}
@@ -139,8 +142,8 @@ func (c *comparison) findings() []finding {
 			findings = append(findings, cmp.Or(c.unanswered(key), c.largeLoss(key)))
 		}
 	}
-	// A route's costs change with whatever else is wrong with it, and long after the cut, with the time of day.
-	if !c.decided && !slices.ContainsFunc(findings, func(f finding) bool { return f.weight > remarked || f.late }) {
+	// A route's costs change with whatever else is wrong with it, with the number of machines, and long after the cut with the time of day.
+	if !c.decided && !c.troubles.upset() && !slices.ContainsFunc(findings, func(f finding) bool { return f.weight > remarked || f.late }) {
 		findings = append(findings, c.rises(keys)...)
 	}
 	return append(findings, c.signals(findings)...)
@@ -178,6 +181,10 @@ func (c *comparison) series(s *sign, keys ...string) series {
 		l, before := c.ledgers[key], c.before(key)
 		all.ledgers = append(all.ledgers, l)
 		all.before.add(&before.All)
+		all.lastBefore += before.Last.arrived()
+		if s == lost && before.Spells.Lasting > all.spells.Lasting {
+			all.spells = before.Spells
+		}
 		limits := s.limits(c.watch.Margins, before)
 		c.rising = c.rising || limits.rising
 		// Fast ends overtake slow ones. So the last few slots are left out until their requests have ended,

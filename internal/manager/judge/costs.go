@@ -152,6 +152,14 @@ type Level struct {
 	Cheapest float64
 }
 
+// unsaturated leaves out the readings that include waits for a core, unless too few would be left.
+func unsaturated(readings []reading) []reading {
+	if rest := slices.DeleteFunc(slices.Clone(readings), func(r reading) bool { return r.saturated }); len(rest) >= leastPeriods {
+		return rest
+	}
+	return readings
+}
+
 // levelOf allows for the spread of the readings, and for a rise that began just before the cut.
 func levelOf(readings []reading) Level {
 	all := valuesOf(readings)

@@ -1,6 +1,7 @@
 package judge_test
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
@@ -99,12 +100,61 @@ func TestAtMostOneGoodBuildInAHundredIsRejected(t *testing.T) {
 		"a dependency slows": func(w *world) {
 			w.during(w.apartFromTheCut(), never, func(e *effect) { e.delay += 0.02 }, busy)
 		},
+		"sixty more routes, each with usual errors": func(w *world) {
+			for i := range 60 {
+				r := route{fmt.Sprint("/r", i), w.routes[busy].rate / 12 / float64(1+i), 0.002 * math.Exp(w.between(0, 4))}
+				w.routes, w.watch.Routes = append(w.routes, r), append(w.watch.Routes, r.pattern)
+			}
+			w.failing(-never, never, 0.002)
+		},
 		"a dependency fails 0.5%": func(w *world) { w.failing(w.apartFromTheCut(), never, 0.005, busy) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			if passed, all := onNoisyHosts(t, arrange, is(judge.Good)); all-passed > all/100 {
 				t.Errorf("%d of %d were called good", passed, all)
 			}
+		})
+	}
+}
+
+// The rollouts are enough to hold some in which the trouble covers the first seconds after the cut.
+func TestADependencyThatTroublesBothVersionsRollsNothingBack(t *testing.T) {
+	for name, arrange := range map[string]func(*world){
+		"in spells": func(w *world) {
+			for at := -history + 3*w.random.ExpFloat64(); at < 70; at += 3 * w.random.ExpFloat64() {
+				w.failing(at, at+0.2*w.random.ExpFloat64(), 0.3)
+			}
+		},
+		"from a few seconds before the cut": func(w *world) { w.failing(w.between(-5, -3), never, 0.005, busy) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(40) {
+				w := newWorld(seed, 20, 8000)
+				w.noisy()
+				arrange(w)
+				if v, at := w.run(); v.Result == judge.Bad {
+					t.Errorf("seed %d, after %.1f s: %s", seed, at, v.Text)
+				}
+			}
+		})
+	}
+}
+
+func TestAFewMachinesWithoutTheStoreDoNotHideTheOldVersionsFailures(t *testing.T) {
+	verdicts(t, sizes[3:], func(w *world) {
+		w.failing(-8, never, 0.9, other)
+		w.during(-9, never, func(e *effect) { e.noStore = e.gateway == 0 })
+	}, is(judge.Doubtful))
+}
+
+func TestFullCoresDoNotHideARouteThatIsTwiceAsSlow(t *testing.T) {
+	for name, from := range map[string]float64{"from the cut": 0, "all along": -never} {
+		t.Run(name, func(t *testing.T) {
+			verdicts(t, sizes[2:], func(w *world) {
+				w.during(from, never, func(e *effect) { e.saturated = true })
+				build(func(e *effect) { e.slowdown = 2 }, other)(w)
+			}, undone(59, "latency in modules"))
 		})
 	}
 }

@@ -12,6 +12,8 @@ import (
 
 var seeds = flag.Uint64("seeds", 0, "the rollouts of each kind, on each size of fleet; 0 runs one, on the smallest")
 
+var firstSeed = flag.Uint64("first-seed", 0, "the seed of the first of them")
+
 // size is a fleet and its requests a second.
 type size struct {
 	machines int
@@ -35,7 +37,7 @@ func verdictsNow(t *testing.T, sizes []size, arrange func(*world), ok check) {
 	for _, size := range sizes {
 		var times []float64
 		results := map[judge.Result]int{}
-		for seed := range max(*seeds, 1) {
+		for seed := *firstSeed; seed < *firstSeed+max(*seeds, 1); seed++ {
 			w := newWorld(seed, size.machines, size.rate)
 			arrange(w)
 			v, at := w.run()

@@ -72,12 +72,6 @@ type Watch struct {
 	Exempt []string
 }
 
-// Notes is what a leader logs during a rollout, so that its successor can go on judging.
-type Notes struct {
-	Blue, Green control.Version
-	Usual       Baseline
-}
-
 // Judge is one leader's memory of the traffic. The zero value is ready. It is not safe
 // for concurrent use.
 type Judge struct {
@@ -90,6 +84,8 @@ type Judge struct {
 	// began is when green began to serve, or 0, and decided says that it has had its verdict.
 	began   clock.Time
 	decided bool
+	// knowsBlue is unset in a watch that was taken up after its verdict with no notes, as when the next deploy was dropped.
+	knowsBlue bool
 	// heard is how much time each machine's reports have covered since began.
 	heard map[string]time.Duration
 	// usage holds each machine's latest.
@@ -158,6 +154,9 @@ func (j *Judge) Follow(w Watch) {
 	if w.Margins = w.Margins.withDefaults(); w.Green != j.watch.Green {
 		clear(j.usage) // so that the machines which have gone are forgotten
 		j.watch, j.troubles, j.began, j.decided, j.heard = w, troubles{}, 0, false, map[string]time.Duration{}
+		if j.knowsBlue = j.Inherited.Green == w.Green; j.knowsBlue {
+			j.troubles.inherit(j.Inherited)
+		}
 	}
 }
 
@@ -167,22 +166,9 @@ func (j *Judge) Observe(now clock.Time, fleet Fleet) { j.troubles.observe(now, f
 // Cut says that green serves from the given time on. Only the first call counts.
 func (j *Judge) Cut(at clock.Time) { j.began = cmp.Or(j.began, at) }
 
-// Notes returns what a successor would need in order to go on with the watch.
-func (j *Judge) Notes(now clock.Time) Notes {
-	return Notes{Blue: j.watch.Blue, Green: j.watch.Green, Usual: j.baseline(now)}
-}
-
-// NotesAtCut is Notes for a version that is about to serve, which may have started too quickly to be followed.
-func (j *Judge) NotesAtCut(now clock.Time, blue, green control.Version) Notes {
-	ahead := *j
-	if j.watch.Green != green {
-		ahead.watch, ahead.began = Watch{Blue: blue, Green: green}, 0
-	}
-	return ahead.Notes(now)
-}
-
 // Decide returns the verdict so far. Cut must have been called.
 func (j *Judge) Decide(now clock.Time) Verdict {
+	j.knowsBlue = true
 	c := j.compare(now)
 	findings, blue := c.findings(), j.watch.Blue
 	age, length := now.Sub(j.began), j.watch.Length
@@ -207,6 +193,8 @@ func (j *Judge) Decide(now clock.Time) Verdict {
 		return Verdict{Text: fmt.Sprintf("judging it against version %d", blue)}
 	case patient && undecided(findings) != "":
 		return Verdict{Text: "judging: " + undecided(findings)}
+	case doubt != "" && j.troubles.upset():
+		return Verdict{Doubtful, fmt.Sprintf("%s; from %d to %d machines were up during its rollout", doubt, j.troubles.up.Least, j.troubles.up.Most)}
 	case doubt != "":
 		return Verdict{Doubtful, doubt}
 	case 2*unheard >= len(j.troubles.machines) || unheard > j.troubles.down() && answers < leastAnswers:
@@ -251,7 +239,7 @@ func (j *Judge) unheard(length time.Duration) (n int) {
 }
 
 func (j *Judge) baseline(now clock.Time) Baseline {
-	b := j.record(j.watch.Blue).baseline(now, min(cmp.Or(j.began, now), now), j.troubles.lostStore)
+	b := j.record(j.watch.Blue).baseline(now, min(cmp.Or(j.began, now), now), j.troubles.struck)
 	if j.Inherited.Blue == j.watch.Blue {
 		b.inherit(j.Inherited.Usual)
 	}

@@ -95,7 +95,6 @@ func TestADependencyThatFailsNearTheCut(t *testing.T) {
 		"0.1 s before": {-0.1, sizes[2:], judge.Doubtful},
 		"1 s after":    {1, sizes[1:], judge.Doubtful},
 		"1.5 s after":  {1.5, sizes[1:], judge.Doubtful},
-		"0.1 s after":  {0.1, sizes[2:], judge.Doubtful},
 	} {
 		t.Run(name, func(t *testing.T) {
 			verdicts(t, kind.sizes, func(w *world) { w.failing(kind.from, never, 1, busy, other) }, is(kind.result))
@@ -103,8 +102,16 @@ func TestADependencyThatFailsNearTheCut(t *testing.T) {
 	}
 }
 
-func TestAGoodBuildStandsIfADependencyFailsJustAfterItsCut(t *testing.T) {
-	verdicts(t, append([]size{{3, 200}}, sizes[2:]...), func(w *world) { w.failing(0.3, never, 1, busy, other) }, is(judge.Doubtful))
+// A dependency that fails at that moment looks the same, but is far rarer, and a needless rollback costs less than an outage.
+func TestABuildThatFailsOutrightAfterItsFirstRequestsIsUndone(t *testing.T) {
+	verdicts(t, append([]size{{3, 200}}, sizes[2:]...), func(w *world) { w.failing(0.3, never, 1, busy, other) }, undone(9.5, "5xx"))
+}
+
+func TestAGoodBuildStandsIfTheStoreFailsJustAfterItsCut(t *testing.T) {
+	verdicts(t, append([]size{{3, 200}}, sizes[2:]...), func(w *world) {
+		w.failing(0.3, never, 1, busy, other)
+		w.seen(2.3, never, func(f *judge.Fleet) { f.Outage = true })
+	}, is(judge.Doubtful))
 }
 
 func TestABuildThatUsesUpAPoolWithItsFirstRequestsIsUndone(t *testing.T) {
@@ -133,17 +140,22 @@ var badBuilds = map[string]struct {
 	within   float64
 	evidence string
 }{
-	"everything fails":           {everythingFails, 4, "5xx"},
-	"half fail":                  {build(func(e *effect) { e.errors = 0.5 }), 9.5, "5xx"},
-	"everything hangs":           {build(func(e *effect) { e.hangs = 1 }), 9.5, "still waiting"},
-	"half hang":                  {build(func(e *effect) { e.hangs = 0.5 }), 9.5, "still waiting"},
-	"half hang, and clients go":  {func(w *world) { w.clientTimeout = 1; build(func(e *effect) { e.hangs = 0.5 })(w) }, 9.5, "abandoned"},
-	"one route redirects":        {build(func(e *effect) { e.redirected = 1 }, busy), 9.5, "redirected"},
-	"one route answers 401":      {build(func(e *effect) { e.rejected = 1 }, busy), 9.5, "4xx"},
-	"one route is gone":          {build(func(e *effect) { e.unrouted = 1 }, other), 9.5, "no longer routed"},
-	"a renamed wildcard fails":   {build(func(e *effect) { e.pattern, e.errors = "/busy/{booking}", 1 }, busy), 9.5, "--expect-change '/busy/{booking}'"},
-	"300 ms slower":              {build(func(e *effect) { e.delay = 0.3 }), 9.5, "latency"},
-	"no bookings":                {build(func(e *effect) { e.signals = 0 }), 9.5, "--expect-change 'signal:bookings'"},
+	"everything fails":          {everythingFails, 4, "5xx"},
+	"half fail":                 {build(func(e *effect) { e.errors = 0.5 }), 9.5, "5xx"},
+	"everything hangs":          {build(func(e *effect) { e.hangs = 1 }), 9.5, "still waiting"},
+	"half hang":                 {build(func(e *effect) { e.hangs = 0.5 }), 9.5, "still waiting"},
+	"half hang, and clients go": {func(w *world) { w.clientTimeout = 1; build(func(e *effect) { e.hangs = 0.5 })(w) }, 9.5, "abandoned"},
+	"one route redirects":       {build(func(e *effect) { e.redirected = 1 }, busy), 9.5, "redirected"},
+	"one route answers 401":     {build(func(e *effect) { e.rejected = 1 }, busy), 9.5, "4xx"},
+	"one route is gone":         {build(func(e *effect) { e.unrouted = 1 }, other), 9.5, "no longer routed"},
+	"a renamed wildcard fails":  {build(func(e *effect) { e.pattern, e.errors = "/busy/{booking}", 1 }, busy), 9.5, "--expect-change '/busy/{booking}'"},
+	"300 ms slower":             {build(func(e *effect) { e.delay = 0.3 }), 9.5, "latency"},
+	// The slow route may be the one that counts them, so the verdict waits while its first requests are under way.
+	"no bookings": {build(func(e *effect) { e.signals = 0 }), 10, "--expect-change 'signal:bookings'"},
+	"no bookings, and no slow route": {func(w *world) {
+		w.routes[slow].rate = 0
+		build(func(e *effect) { e.signals = 0 })(w)
+	}, 9, "--expect-change 'signal:bookings'"},
 	"five times the CPU":         {build(func(e *effect) { e.cpu, e.shed, e.queued, e.saturated = 5, 0.5, 1, true }), 12, "did not get their turn"},
 	"the leader is deaf for 5 s": {func(w *world) { w.deaf = [2]float64{-0.5, 4.5}; everythingFails(w) }, 6, "5xx"},
 	"a rare route fails":         {func(w *world) { w.failing(0, never, 1, rare) }, 30, "/rare"},

@@ -14,7 +14,7 @@ const largeShare = 0.2
 // however busy the host is. Either can clear it of blame, but neither shows that it would serve those requests.
 func (c *comparison) largeLoss(key string) finding {
 	s := c.series(lost, key)
-	if _, cleared := s.confined(); cleared {
+	if _, cleared := c.confined(s); cleared {
 		return finding{}
 	}
 	f, pattern := finding{}, c.ledgers[key].pattern
@@ -26,7 +26,9 @@ func (c *comparison) largeLoss(key string) finding {
 			polls := givenUp(s.before)
 			limit += (1 - largeShare) * polls.mean()
 			if !c.patient(c.now) {
-				limit += 2 * polls.uncertainty()
+				if limit += 2 * polls.uncertainty(); s.above(p.sample, min(limit, 1)) >= unlikely {
+					continue
+				}
 			}
 		}
 		if p.sum < leastEvents || p.mean() < limit || s.recovered(points) != "" && s.pool(points[len(points)*2/3:]).mean() < limit {

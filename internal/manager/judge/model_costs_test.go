@@ -20,7 +20,7 @@ const (
 // meter holds a gateway's usage so far, and each route's requests since its last report.
 type meter struct {
 	usage  [3]float64
-	routes [3][4][]costly
+	routes [3][][]costly
 }
 
 // costly is some requests that each used the same CPU, and spent the same time in modules.
@@ -28,6 +28,9 @@ type costly struct{ requests, cpu, took float64 }
 
 func (m *meter) count(version control.Version, e *effect, requests, took float64) {
 	cpu := moduleCPU * e.work * e.host
+	for len(m.routes[version]) <= e.route {
+		m.routes[version] = append(m.routes[version], nil)
+	}
 	m.routes[version][e.route] = append(m.routes[version][e.route], costly{requests, cpu, took})
 	m.usage[0] += requests * nodeCPU * e.node
 	m.usage[version] += requests * (cpu + runtimeCPU*e.host)

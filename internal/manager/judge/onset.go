@@ -9,23 +9,17 @@ func (c *comparison) wentWell(s series) (requests float64, since timeline[point]
 	if clean := s.cleanStart(len(c.troubles.machines)); clean > 0 && c.arrivedBefore(s.points[clean].slot) > wornIn {
 		return s.pool(s.points[:clean]).n, s.points[clean:]
 	}
-	if part := s.cleanMoment(); part*c.arrivedBefore(s.points[0].slot+1) > wornIn {
-		return part * s.pool(s.points[:1]).n, s.points
-	}
 	return 0, nil
 }
 
-// cleanMoment returns the part of the first slot that went well, if requests have failed outright since some moment within it.
-// A build that uses up a lock or a pool mostly leaves its requests waiting, so it is not excused by so short a start.
-func (s series) cleanMoment() float64 {
-	first, rest := s.pool(s.points[:1]), s.pool(s.points[1:])
-	if s.sign != lost || rest.mean() < largeShare || outright(rest.requests).sum < nearlyAll*rest.sum {
-		return 0
+// beganAtOnce reports whether the version's first requests already did as badly as the rest.
+func (c *comparison) beganAtOnce(s series, worse timeline[point]) bool {
+	start, first := s.pool(worse.between(c.first, c.first+slotsIn(opening)+1)), s.pool(worse[:1])
+	level := s.pool(worse).mean()
+	if s.sign != slow && first.mean() < nearlyAll*level && s.chance(first.sample, nearlyAll*level) < possible {
+		return false
 	}
-	if level := nearlyAll * rest.mean(); first.mean() >= level || s.chance(first.sample, level) >= unlikely/10 {
-		return 0
-	}
-	return 1 - first.mean()/rest.mean()
+	return start.n >= leastEvents && s.above(start.sample, start.limit) < unlikely/10 && first.mean() > level/2
 }
 
 // cleanStart returns how many of the first points went well, if a build that does as the rest do would not have

@@ -111,6 +111,9 @@ type task struct {
 }
 
 func (t *troubles) noteTasks(now clock.Time, tasks []Task) {
+	if t.tasks == nil {
+		t.tasks = map[string]task{}
+	}
 	for _, is := range tasks {
 		was := t.tasks[is.Name]
 		if is.Failures > was.Failures {
@@ -119,6 +122,10 @@ func (t *troubles) noteTasks(now clock.Time, tasks []Task) {
 		is.Usual = is.Usual || was.Usual
 		t.tasks[is.Name] = task{is, was.failed}
 	}
+}
+
+func (t *troubles) usualTasks() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(t.tasks)), func(name string) bool { return !t.tasks[name].Usual })
 }
 
 func (c *comparison) tasks() (findings []finding) {

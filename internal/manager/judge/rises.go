@@ -67,7 +67,7 @@ func (c *comparison) rises(keys []string) (findings []finding) {
 		l, usual := c.ledgers[key], c.usual.Routes[key]
 		cpu, inModules := c.green.readings(index, c.now)
 
-		r := rise{ledger: l, usual: usual, level: usual.InModules, readings: slices.DeleteFunc(inModules, c.disturbed)}
+		r := rise{ledger: l, usual: usual, level: usual.InModules, readings: c.undisturbed(inModules, l, usual)}
 		r.limit = max(r.level.Upper*(1+margins.Slowdown), r.level.Upper+leastDelay)
 		r.excess = (host-1)*min(usual.CPU.Upper, r.level.Upper) + waitReach*max(queued(sum(l.slots))-queued(usual.All), 0)
 		if r.found() {
@@ -94,9 +94,19 @@ func (c *comparison) rises(keys []string) (findings []finding) {
 	return findings
 }
 
-// disturbed reports whether a period's times say little, since requests waited for cores, or met a fault.
-func (c *comparison) disturbed(r reading) bool {
-	return r.saturated || c.conditionsAt(r.slot).faults > 0
+// undisturbed leaves out the times that met a fault. While the cores are full, times include waits for one. The period's fastest
+// request has waited least, so they then count only as far as that has slowed too.
+func (c *comparison) undisturbed(readings []reading, l *ledger, usual Usual) (kept []reading) {
+	for _, r := range readings {
+		if r.saturated {
+			r.value = min(r.value, usual.InModules.Median+fastest(l.slots.between(r.slot-slotsIn(period), r.slot+slotsIn(period)))-usual.Fastest)
+			r.least = min(r.least, r.value)
+		}
+		if c.conditionsAt(r.slot).faults == 0 {
+			kept = append(kept, r)
+		}
+	}
+	return kept
 }
 
 func queued(r Requests) float64 { return ratio(r.Ended.Queued, float64(r.Ended.Timed)) }

@@ -15,13 +15,13 @@ var oddsRatios = [...]float64{1.5, 3, 8, 30, 300}
 // shareTest asks whether a share of requests is above a limit, which may differ from slot to slot. It holds the logarithms of its ratios.
 type shareTest [len(oddsRatios)]float64
 
-// add takes a slot's requests, of which s.sum count against the version.
-func (t *shareTest) add(s sample, limit float64) {
+// add takes a slot's requests, of which s.sum count against the version. Most bounds the logarithm of its ratio.
+func (t *shareTest) add(s sample, limit, most float64) {
 	if limit >= 1 {
 		return
 	}
 	for i, odds := range oddsRatios {
-		t[i] += min(s.sum*math.Log(odds)-s.n*math.Log1p(limit*(odds-1)), math.Log(mostOfOneSlot))
+		t[i] += min(s.sum*math.Log(odds)-s.n*math.Log1p(limit*(odds-1)), most)
 	}
 }
 

@@ -53,10 +53,11 @@ type limits struct {
 func (s *sign) limits(m Margins, u Usual) (l limits) {
 	all, last := s.measure(u.All), s.measure(u.Last)
 	recent, earlier := s.measure(u.Recent), all.minus(last)
+	var usual float64
 	if s == lost {
-		all, recent = all.minus(sample{sum: u.Bursts}), recent.minus(sample{sum: u.RecentBursts})
+		all, recent, usual = all.minus(sample{sum: u.Bursts}), recent.minus(sample{sum: u.RecentBursts}), u.Lately
 	}
-	usual := max(all.mean(), recent.mean())
+	usual = max(usual, all.mean(), recent.mean())
 	chance := s.above(last, s.limit(m, earlier.mean(), earlier.n))
 	if chance < 0.1 {
 		usual, l.rising = max(usual, 5*last.mean()), last.n >= leastEvents

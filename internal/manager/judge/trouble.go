@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,6 +15,8 @@ const (
 	// reach is how many times its share of the fleet's requests one machine can fail, since a
 	// request visits several.
 	reach = 10
+	// A fleet is upset if the machines that are up change by one part in upsetParts, and by leastUpset, as when a zone is lost or returns.
+	upsetParts, leastUpset = 4, 2
 	// Requests are congested if they wait twice as long in queues as before, and leastQueue seconds more.
 	// At a wait of fullQueue, nearly all of them may time out.
 	leastQueue, fullQueue = 0.01, 0.25
@@ -53,7 +56,7 @@ type Machine struct {
 }
 
 // troubles remembers what befell the fleet during a watch. A machine that stays down is no trouble,
-// since it gets no work.
+// since it gets no work, unless its loss was part of an upset.
 type troubles struct {
 	// machines holds those that have been up.
 	machines map[string]Machine
@@ -61,6 +64,29 @@ type troubles struct {
 	crashes  crashes
 	growth   growth
 	tasks    map[string]task
+	// members names the machines that the fleet had at first, up or down, and up is how many of those have been up at once.
+	// One that joins later upsets nothing, since no shard or module has been missing it.
+	members map[string]bool
+	up      Range
+	// size is how many members the watch's first leader knew. A successor cannot tell them from those that have joined.
+	size int
+}
+
+// Range holds the least and the most of some counts, or zeros if there has been none.
+type Range struct{ Least, Most int }
+
+func (r Range) with(n int) Range {
+	if r == (Range{}) {
+		return Range{n, n}
+	}
+	return Range{min(r.Least, n), max(r.Most, n)}
+}
+
+// upset reports whether the fleet has lost or regained many machines. Its modules and its shards' leads then move, and the
+// store is short of replicas. That can fail requests for longer than a watch lasts, and the leader learns of it late.
+func (t *troubles) upset() bool {
+	change := t.up.Most - t.up.Least
+	return change >= leastUpset && upsetParts*change >= t.up.Most
 }
 
 // trouble lasted from one time to another. With no machine, it concerned them all.
@@ -81,13 +107,30 @@ func (t *troubles) lostStore(s slot) bool {
 	return slices.ContainsFunc(t.events, func(e trouble) bool { return e.noStore && e.covers(s) })
 }
 
+// struck reports whether the machines without the store were enough to fail all of a slot's requests.
+func (t *troubles) struck(s slot) bool {
+	without := 0
+	for _, e := range t.events {
+		if e.noStore && e.covers(s) {
+			without++
+		}
+	}
+	return reach*without >= max(len(t.machines), 1)
+}
+
 func (t *troubles) observe(now clock.Time, fleet Fleet, serving bool) {
 	first := t.machines == nil
 	if first {
-		t.machines, t.tasks = map[string]Machine{}, map[string]task{}
+		t.machines, t.members = map[string]Machine{}, map[string]bool{}
 	}
-	older := 0
+	older, membersUp := 0, 0
 	for _, m := range fleet.Machines {
+		if first {
+			t.members[m.Name] = true
+		}
+		if m.Up && t.members[m.Name] {
+			membersUp++
+		}
 		was, known := t.machines[m.Name]
 		if !known && !m.Up {
 			continue
@@ -111,6 +154,8 @@ func (t *troubles) observe(now clock.Time, fleet Fleet, serving bool) {
 	if fleet.Outage || serving && fleet.Missing && up > 0 && up < len(fleet.Machines) {
 		t.note(trouble{from: now, to: now})
 	}
+	t.size = cmp.Or(t.size, len(t.members))
+	t.up = t.up.with(min(membersUp, t.size))
 	if first { // a new leader cannot know for how long they have lasted
 		for i := range t.events {
 			t.events[i].from = 0
@@ -169,6 +214,9 @@ func (c *comparison) conditionsAt(s slot) conditions {
 				now.noStore, most = now.noStore+share, 1
 			}
 		}
+	}
+	if c.troubles.upset() && !c.decided {
+		struck = 1
 	}
 	now.faults = max(now.faults, min(reach*struck, most))
 

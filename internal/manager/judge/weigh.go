@@ -37,6 +37,9 @@ type series struct {
 	points  timeline[point]
 	ledgers []*ledger
 	before  Requests
+	spells  Spells
+	// lastBefore counts the old version's last requests, which are few unless they came within its last second.
+	lastBefore uint64
 }
 
 // point is one slot of a series, or the sum of several. Its limit is the sum of its requests' numbers that would
@@ -95,7 +98,7 @@ func (c *comparison) attribute(s series, worse timeline[point]) finding {
 	if why := cmp.Or(s.recovered(worse), c.explained(s, worse)); why != "" {
 		return finding{weight: remarked, text: f.text + ", " + why}
 	}
-	if machine, cleared := s.confined(); machine != "" {
+	if machine, cleared := c.confined(s); machine != "" {
 		f.text += fmt.Sprintf(", which machines other than %.100s do not show", machine)
 		if cleared {
 			f.weight = remarked
@@ -121,8 +124,8 @@ func (c *comparison) attribute(s series, worse timeline[point]) finding {
 			f.weight, f.text = remarked, f.text+" as it warms up"
 		}
 	case s.proves(worse, c.decided) || s.proves(c.calm(worse), c.decided):
-		start := s.pool(worse.between(c.first, c.first+slotsIn(opening)+1))
-		f.weight, f.early = proven, start.n >= leastEvents && s.above(start.sample, start.limit) < unlikely/10 && s.pool(worse[:1]).mean() > p.mean()/2
+		f.weight, f.early = proven, c.beganAtOnce(s, worse)
+		f.sudden = f.early && s.lastBefore >= leastEvents
 	}
 	return f
 }
@@ -215,6 +218,16 @@ func (s series) confined() (worstMachine string, cleared bool) {
 	return machines[0], others.n >= leastAnswers/2 && s.better(others, worst, worst.mean()/2)
 }
 
+// confined lets all routes together clear a rare one, whose requests on the other machines went well but are too few.
+func (c *comparison) confined(s series) (worstMachine string, cleared bool) {
+	worstMachine, cleared = s.confined()
+	if worstMachine == "" || cleared || s.pool(s.points).n >= 2*leastAnswers {
+		return worstMachine, cleared
+	}
+	ofAll, cleared := c.series(s.sign, slices.Collect(maps.Keys(c.ledgers))...).confined()
+	return worstMachine, cleared && ofAll == worstMachine
+}
+
 // explained names a known cause outside the version, if the trouble is no more than that cause alone would make.
 func (c *comparison) explained(s series, points timeline[point]) string {
 	p := s.pool(points)
@@ -247,7 +260,7 @@ func (s series) chanceOver(points timeline[point]) float64 {
 	var t shareTest
 	for _, each := range points {
 		seen := s.measure(each.value.requests)
-		t.add(seen, ratio(each.value.allowed, seen.n))
+		t.add(seen, ratio(each.value.allowed, seen.n), s.spells.mostEvidence(seen))
 	}
 	return t.chance()
 }

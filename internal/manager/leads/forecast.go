@@ -25,11 +25,13 @@ type forecast struct {
 	extra map[*host]float64
 	// own is, for each host, the cores that its servers use.
 	own map[*host]float64
+	// leads counts each host's.
+	leads map[*host]int
 }
 
 // newForecast is given the leastSideCores of the step before.
 func newForecast(now clock.Time, groups [][]*server, lastSideCores float64) *forecast {
-	f := &forecast{now: now, groups: groups, extra: map[*host]float64{}, own: map[*host]float64{}}
+	f := &forecast{now: now, groups: groups, extra: map[*host]float64{}, own: map[*host]float64{}, leads: map[*host]int{}}
 	cores, servers := 0, 0
 	for _, group := range groups {
 		for _, s := range group {
@@ -44,6 +46,7 @@ func newForecast(now clock.Time, groups [][]*server, lastSideCores float64) *for
 	var sideLoads []float64
 	for _, group := range groups {
 		if leader := leaderOf(group); leader != nil {
+			f.leads[leader.host]++
 			f.extra[leader.host] += max(f.leastCores-leader.usage.Own, 0)
 			if len(leader.readings) > 0 {
 				sideLoads = append(sideLoads, f.sideLoad(leader))
@@ -139,6 +142,8 @@ func (f *forecast) bestMove() (best Move, found bool) {
 			gain := before - after
 			if from.unfit {
 				gain = unfitLoad - min(after, unfitLoad/2)
+			} else if before < easyLoad && f.leads[from.host] == 1 {
+				continue
 			}
 			if gain > bestGain && (!returns || gain > returnShare*before) {
 				best, found, bestGain = Move{shard, from.address, to.address, before, after}, true, gain
@@ -171,5 +176,7 @@ func (f *forecast) apply(shard int, from, to *server) {
 	cost := f.cost(from, to) + f.sideCost(from, to)
 	f.extra[from.host] -= cost
 	f.extra[to.host] += cost
+	f.leads[from.host]--
+	f.leads[to.host]++
 	f.groups[shard] = nil
 }

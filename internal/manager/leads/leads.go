@@ -4,7 +4,7 @@
 //
 // There is one measure, a server's load, in which 1 is a host with nothing to spare. A slow
 // link adds to it. There is one rule: a lead moves when its new server, once it leads,
-// would still have a clearly lower load than the old one has now.
+// would still have a clearly lower load than the old one has now, and that is high or shared with other leads.
 //
 // Two things keep leads from going back and forth. A load is the median of recent readings, so
 // a burst moves nothing. And a host that has given up a lead is remembered to have the load that
@@ -19,7 +19,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
-	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 const (
@@ -28,6 +28,8 @@ const (
 	// margin is by how much a move must lower the load. A host that lost a lead within longestMemory
 	// must also lower it by returnShare, since the readings of busy hosts vary by more than margin.
 	margin, returnShare = 0.15, 0.35
+	// A lead that has its host to itself stays while its load is under easyLoad. On real hosts, such moves made no commit quicker.
+	easyLoad = 0.7
 	// leastCost is the share of an average host that a lead is taken to need, however little it
 	// uses. So leads are spread before the traffic comes.
 	leastCost = 0.25
@@ -75,8 +77,8 @@ type server struct {
 	address      string
 	host         *host
 	unfit        bool
-	usage        kv.Usage  // the latest; zero if it did not answer
-	readings     []reading // of the last longWindow
+	usage        manage.Usage // the latest; zero if it did not answer
+	readings     []reading    // of the last longWindow
 	watchedSince clock.Time
 	workedAt     clock.Time // of its last reading that was not idle
 	shortSince   clock.Time // zero unless it leads and is short of CPU
@@ -102,7 +104,7 @@ type reading struct {
 
 // Step takes the usage of each server that answered, by address, and returns the moves to make
 // now. It should be called about once a second. A move that fails needs no report.
-func (b *Balancer) Step(now clock.Time, shards [][]string, usage map[string]kv.Usage) (moves []Move) {
+func (b *Balancer) Step(now clock.Time, shards [][]string, usage map[string]manage.Usage) (moves []Move) {
 	groups := b.observe(now, shards, usage)
 	f := newForecast(now, groups, b.leastSideCores)
 	b.leastSideCores = f.leastSideCores
@@ -134,7 +136,7 @@ func (b *Balancer) Short(now clock.Time) (shards []int) {
 }
 
 // observe records the readings, and returns each shard's servers. It forgets all others.
-func (b *Balancer) observe(now clock.Time, shards [][]string, usage map[string]kv.Usage) [][]*server {
+func (b *Balancer) observe(now clock.Time, shards [][]string, usage map[string]manage.Usage) [][]*server {
 	known := *b
 	*b = Balancer{known.Unfit, map[string]*server{}, map[string]*host{}, map[int]*server{}, known.leastSideCores}
 	groups := make([][]*server, len(shards))
@@ -145,7 +147,7 @@ func (b *Balancer) observe(now clock.Time, shards [][]string, usage map[string]k
 			b.hosts[name] = cmp.Or(b.hosts[name], known.hosts[name], new(host))
 			s := cmp.Or(known.servers[address], &server{address: address, host: b.hosts[name]})
 			s.unfit = b.Unfit[address]
-			s.record(now, usage[address], linkLoad(usage[address].RoundTrip, best))
+			s.record(now, usage[address], linkLoad(usage[address], best))
 			b.servers[address], groups[shard] = s, append(groups[shard], s)
 		}
 	}
@@ -187,7 +189,7 @@ func (b *Balancer) startAfresh(now clock.Time, from, to *server) {
 	}
 }
 
-func (s *server) record(now clock.Time, usage kv.Usage, linkLoad float64) {
+func (s *server) record(now clock.Time, usage manage.Usage, linkLoad float64) {
 	if s.usage.Cores == 0 {
 		s.readings, s.watchedSince = nil, now
 	}
@@ -208,8 +210,11 @@ func (s *server) record(now clock.Time, usage kv.Usage, linkLoad float64) {
 		s.shortSince = now
 	}
 	if s.heir != nil && usage.Leading && s.watchedFor(now, shortWindow) {
-		// The hand-over failed. Each try holds writes back for a moment, so it is not soon repeated.
-		s.heir.remember(now)
+		// The hand-over failed. Each try holds writes back for a moment, so it is not soon repeated,
+		// unless this server is starved. It is then the likely cause, and staying costs more.
+		if s.leavingAt < 1 || usage.Stalled < stalledShare/2 {
+			s.heir.remember(now)
+		}
 		s.heir = nil
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
-	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 // A machine's slowness multiplies the CPU that work takes there, which no reading tells beforehand.
@@ -95,13 +95,13 @@ func (w *world) run(d time.Duration) int {
 	before := w.moves
 	for range d / time.Second {
 		w.now = w.now.Add(time.Second)
-		shards, usage, hostOf := make([][]string, len(w.seats)), map[string]kv.Usage{}, map[string]int{}
+		shards, usage, hostOf := make([][]string, len(w.seats)), map[string]manage.Usage{}, map[string]int{}
 		for shard, seats := range w.seats {
 			for _, h := range seats {
 				address, on := fmt.Sprintf("host%d:%d", h, shard), w.hosts[h]
 				shards[shard], hostOf[address] = append(shards[shard], address), h
 				if !on.isSilent {
-					usage[address] = kv.Usage{
+					usage[address] = manage.Usage{
 						Leading: w.leaders[shard] == h, CanLead: true, RoundTrip: on.roundTrip, Cores: on.cores, Own: w.own(shard, h) / max(w.wanted(h), 1),
 						Busy: min(w.wanted(h)+w.noise*w.random.Float64(), 1), Stalled: on.stalled + w.network*w.wanted(h)*w.wanted(h)/4 + w.noise*w.random.Float64()/2,
 					}

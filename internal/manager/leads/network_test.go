@@ -79,3 +79,21 @@ func TestLeadsSpreadAfterAZoneIsLost(t *testing.T) {
 		w.wantStill()
 	})
 }
+
+// A hypervisor takes a little from every host, and more from each for a while.
+func TestALeadWithTimeToSpareDoesNotChaseTheHypervisor(t *testing.T) {
+	t.Parallel()
+	forSeeds(t, 6, func(t *testing.T, seed uint64) {
+		w := newNetworkedWorld(t, seed, 63, 21)
+		w.clients = 0.4
+		for range 10 {
+			for _, h := range w.hosts {
+				h.stalled = 0.1 * w.random.Float64()
+			}
+			w.run(20 * time.Second)
+		}
+		if w.moves > 0 {
+			t.Errorf("there were %d moves", w.moves)
+		}
+	})
+}

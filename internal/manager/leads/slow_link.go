@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
-	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 const (
@@ -13,10 +13,12 @@ const (
 	slowLink = 20 * time.Millisecond
 	// mostLinkLoad keeps a slow link well under unfitLoad.
 	mostLinkLoad = 10
+	// From stalledShare on, a server's stalls explain its round trip. They are in its load already.
+	stalledShare = 0.3
 )
 
 // bestRoundTrip returns the shortest that any of a shard's servers has, or 0 if none knows its own.
-func bestRoundTrip(servers []string, usage map[string]kv.Usage) (best time.Duration) {
+func bestRoundTrip(servers []string, usage map[string]manage.Usage) (best time.Duration) {
 	for _, address := range servers {
 		if own := usage[address].RoundTrip; own != 0 && (best == 0 || own < best) {
 			best = own
@@ -26,8 +28,11 @@ func bestRoundTrip(servers []string, usage map[string]kv.Usage) (best time.Durat
 }
 
 // linkLoad counts only the delay that another server would avoid, so a shard whose zones are all far apart has none.
-func linkLoad(own, best time.Duration) float64 {
-	return min(max(float64(own-best-slowLink)/float64(slowLink), 0), mostLinkLoad)
+func linkLoad(usage manage.Usage, best time.Duration) float64 {
+	if usage.Stalled >= stalledShare {
+		return 0
+	}
+	return min(max(float64(usage.RoundTrip-best-slowLink)/float64(slowLink), 0), mostLinkLoad)
 }
 
 // SlowLinks lists the servers whose links have been slow for some seconds, whether or not they lead.

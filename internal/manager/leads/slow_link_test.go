@@ -38,3 +38,18 @@ func TestALeadLeavesASlowLinkAndStaysAway(t *testing.T) {
 		}
 	})
 }
+
+// A starved leader's queue lengthens its round trip, and would follow the lead. A move would hold up writes when they can least bear it.
+func TestALeadStaysIfEveryHostIsAsStarved(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 3, 1, 0.3)
+	for range 60 {
+		for h, on := range w.hosts {
+			on.stalled, on.roundTrip = 0.5, time.Duration(40+300*w.leads(h))*time.Millisecond
+		}
+		w.run(time.Second)
+	}
+	if w.moves > 0 || w.balancer.SlowLinks(w.now) != nil {
+		t.Errorf("there were %d moves, and the slow links are said to be %v", w.moves, w.balancer.SlowLinks(w.now))
+	}
+}

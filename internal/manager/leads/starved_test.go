@@ -27,3 +27,15 @@ func TestAStarvedLeaderIsNotTakenForAnIdleOne(t *testing.T) {
 		t.Error("a starved shard does not ask for hosts")
 	}
 }
+
+func TestAStarvedLeaderSoonTriesAFailedHandOverAgain(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 3, 1, 1)
+	w.run(time.Minute)
+	w.hosts[0].stalled, w.hosts[1].refuses, w.hosts[2].refuses = 0.5, true, true
+	w.run(20 * time.Second)
+	w.hosts[1].refuses, w.hosts[2].refuses = false, false
+	if w.run(5 * time.Second); w.leads(0) > 0 {
+		t.Errorf("after %d tries, the starved host still leads", w.moves)
+	}
+}

@@ -10,9 +10,10 @@ import (
 )
 
 // A field decides against a version if that alone differs in it in leastRounds rounds, from leastSamples
-// samples, and overNoise times as often as an old copy alone does. If the versions are alike, a round's odd
-// copy is the new one a third of the time, so chance does that less than once in 50,000 deploys.
-const leastRounds, leastSamples, overNoise = 10, 3, 5
+// samples, and overNoise times as often as an old copy alone does. Each round of such noise also calls for perNoise
+// more. If the versions are alike, a round's odd copy is the new one a third of the time, so a noisy field
+// decides by chance less than once in 20,000 deploys, however often it is looked at.
+const leastRounds, leastSamples, overNoise, perNoise = 10, 3, 5, 2
 
 // A version is too slow if half of a route's samples are, and at least leastSlow.
 const leastSlow = 20
@@ -68,7 +69,7 @@ func (e *evidence) ended() int { return e.Compared + e.Faults + e.stopped() }
 func suspect(f control.FieldTally) bool { return f.Differed > 0 && f.Differed >= overNoise*f.Noise }
 
 func decisive(f control.FieldTally) bool {
-	return suspect(f) && f.Differed >= leastRounds && f.Samples >= leastSamples
+	return suspect(f) && f.Differed >= leastRounds+perNoise*f.Noise && f.Samples >= leastSamples
 }
 
 // fields returns the names of those that match, with the most often different first.

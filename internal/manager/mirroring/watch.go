@@ -32,20 +32,27 @@ const (
 	mostStopped = 30
 )
 
-// How long the copies may take, without and with such a difference.
+// How long the copies may take.
 const (
-	usualTime   = 14 * time.Second
-	longestTime = 25 * time.Second
+	// Without such a difference they get the time that their pace calls for, between these bounds.
+	usualTime, slowestTime = 14 * time.Second, 24 * time.Second
+	// With one they get longestTime.
+	longestTime = 29 * time.Second
+	// The last samples need lastTime to end.
+	lastTime = 3 * time.Second
 	// They go on for listingTime after the version has failed, so that its report names the other fields that differ too.
 	listingTime = 3 * time.Second
 	// The gateways' own counts of requests are trusted after settleTime.
 	settleTime = 2 * time.Second
 )
 
-// The fleet starts one sample for every requestsPerSample requests, within these bounds for each second. A sample is three copies.
+// The fleet starts at most one sample for every requestsPerSample requests, within these bounds for each second. A sample is
+// three copies, and takes the CPU of up to about sampleCost requests. Samples should use only spareShare of the idle CPU.
 const (
 	requestsPerSample      = 25
+	slowestSampling        = 400 // So few are not felt, however busy the fleet is.
 	leastPace, fastestPace = 50, 600
+	sampleCost, spareShare = 10, 0.08
 )
 
 // Config describes a watch.
@@ -65,6 +72,8 @@ type Facts struct {
 	PerSecond []float64
 	// Runnable says that every module of the new version has enough replicas, and the fleet room. Ready says that only the watch holds back the cut.
 	Runnable, Ready bool
+	// Busy is the share of the machines' cores that is in use.
+	Busy float64
 	// Crash describes the exit of one of its processes, if any has had one.
 	Crash string
 }
@@ -88,6 +97,8 @@ type Watch struct {
 	crash                  string
 	orders                 *control.Mirror
 	over                   bool
+	// allowed is how long the copies may take while none differs.
+	allowed time.Duration
 }
 
 // A route is one of the old version's.
@@ -105,7 +116,7 @@ type route struct {
 
 // New returns a watch that begins now.
 func New(now clock.Time, config Config) *Watch {
-	w := &Watch{config: config, began: now, tallies: map[control.Incarnation]control.MirrorTally{}}
+	w := &Watch{config: config, began: now, allowed: usualTime, tallies: map[control.Incarnation]control.MirrorTally{}}
 	w.config.Skip = cmp.Or(config.Skip, unfit(config.Old, config.New))
 	if w.over = w.config.Skip != ""; w.over {
 		return w
@@ -161,7 +172,7 @@ func newEffects(old, next *control.Program) (fields []string) {
 			continue
 		}
 		if kind, isTask := queue.KindOf(t.Name); isTask {
-			fields = append(fields, "send:"+kind, "delay:"+kind)
+			fields = append(fields, "send:"+kind, "delay:"+kind, "cancel:"+kind)
 		} else {
 			fields = append(fields, "write:"+t.Name)
 		}
@@ -193,6 +204,7 @@ func (w *Watch) Step(now clock.Time, facts Facts) Verdict {
 	}
 	w.stepped, w.crash = now, cmp.Or(w.crash, facts.Crash)
 	rates, waits := w.rates(now, facts), false
+	pace := w.pace(now, rates, facts.Busy)
 	for i := range w.routes {
 		r := &w.routes[i]
 		r.finished = r.skipped != "" || r.Compared+r.Running >= r.goal() || r.stopped() >= mostStopped+4*r.Compared
@@ -207,7 +219,7 @@ func (w *Watch) Step(now clock.Time, facts Facts) Verdict {
 	if w.over = !waits && facts.Ready; w.over { // A later sample must not call off a cut that is being confirmed.
 		return Verdict{}
 	}
-	if w.order(rates); !waits {
+	if w.order(rates, pace); !waits {
 		return Verdict{Orders: w.orders}
 	}
 	return Verdict{Orders: w.orders, Waiting: "trying it on copies of requests"}
@@ -227,7 +239,7 @@ func (w *Watch) rates(now clock.Time, facts Facts) []float64 {
 
 // awaits reports whether the cut should wait for more of a route's samples.
 func (w *Watch) awaits(now clock.Time, r *route, perSecond float64, facts Facts) bool {
-	left := usualTime
+	left := w.allowed
 	if r.doubtful() || r.Repeating > 0 {
 		left = longestTime
 	}
@@ -250,15 +262,38 @@ func (w *Watch) awaits(now clock.Time, r *route, perSecond float64, facts Facts)
 	return expected >= enough || r.Compared < few && expected >= few || r.Waiting > 0 && (w.running == 0 || r.ended() < r.atHand)
 }
 
-// order brings the orders up to date. Its figures are powers of two, so that they seldom change.
-func (w *Watch) order(rates []float64) {
-	var all, wanted float64
+// pace returns how many samples the fleet should start in a second, and allows the time for that. Waits for a core grow as the idle
+// CPU shrinks, so a busy fleet spreads its samples over all the time that they may have. It hurries once a copy has differed.
+func (w *Watch) pace(now clock.Time, rates []float64, busy float64) float64 {
+	var all, needed float64
+	elapsed := now.Sub(cmp.Or(w.running, now))
+	left := max(slowestTime-lastTime-elapsed, time.Second).Seconds()
 	for i, r := range w.routes {
-		if all += rates[i]; !r.finished {
+		if all += rates[i]; r.skipped == "" && !r.finished {
+			needed += min(float64(enough-r.Compared-r.Running), float64(r.Waiting)+rates[i]*left)
+		}
+	}
+	fastest := min(max(all/requestsPerSample, leastPace), fastestPace)
+	if busy <= 0 || slices.ContainsFunc(w.routes, func(r route) bool { return r.doubtful() }) {
+		return fastest
+	}
+	unfelt := all * spareShare * (1 - busy) / busy / sampleCost
+	pace := max(unfelt, needed/left, all/slowestSampling, leastPace)
+	if pace >= fastest {
+		return fastest
+	}
+	w.allowed = min(max(w.allowed, elapsed+time.Duration(needed/pace*float64(time.Second))+lastTime), slowestTime)
+	return pace
+}
+
+// order brings the orders up to date. Its figures are powers of two, so that they seldom change.
+func (w *Watch) order(rates []float64, pace float64) {
+	var wanted float64
+	for _, r := range w.routes {
+		if !r.finished {
 			wanted++
 		}
 	}
-	pace := min(max(all/requestsPerSample, leastPace), fastestPace)
 	next := &control.Mirror{Serving: w.config.Old.Version}
 	for i, r := range w.routes {
 		var oneIn uint32

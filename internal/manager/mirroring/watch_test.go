@@ -33,6 +33,7 @@ type fleet struct {
 	starting time.Duration
 	// sample adds one sample's result to the tally of a route. With nil, all agree.
 	sample func(route int, tally *control.RouteTally)
+	busy   float64
 	copies int
 }
 
@@ -40,7 +41,7 @@ type fleet struct {
 func (f *fleet) run(w *Watch) (Verdict, time.Duration) {
 	routes, owed, credit := make([]control.RouteTally, len(f.rates)), make([]float64, len(f.rates)), 0.0
 	for now, turn := tick, 0; ; now += tick {
-		v := w.Step(clock.Time(now), Facts{PerSecond: f.rates, Runnable: now > f.starting})
+		v := w.Step(clock.Time(now), Facts{PerSecond: f.rates, Runnable: now > f.starting, Busy: f.busy})
 		if v.Failed != "" || v.Waiting == "" && now > f.starting {
 			return v, now - f.starting - tick
 		}
@@ -113,6 +114,19 @@ func TestTheWatchEndsAsSoonAsItHasEnough(t *testing.T) {
 	}
 }
 
+func TestABusyFleetSpreadsItsCopiesOverTheTimeThatTheyMayHave(t *testing.T) {
+	for _, c := range []struct {
+		rate, busy, mostShare float64
+		longest               time.Duration
+	}{{8000, 0.1, 0.13, 7 * time.Second}, {8000, 0.7, 0.04, slowestTime}, {8000, 1, 0.04, slowestTime}, {250_000, 0.7, 0.01, 4 * time.Second}, {250_000, 0.95, 0.01, 4 * time.Second}} {
+		f := &fleet{rates: larkspur(c.rate), starting: 10 * time.Second, busy: c.busy}
+		_, took := f.run(f.watch())
+		if took > c.longest || f.copies < 3*enough*len(f.rates) || float64(f.copies) > c.mostShare*c.rate*took.Seconds() {
+			t.Errorf("%+v: %d copies ran in %v", c, f.copies, took)
+		}
+	}
+}
+
 func TestCopiesAreUnderOnePercentOfALargeFleetsRequests(t *testing.T) {
 	f := &fleet{rates: larkspur(250_000), starting: 10 * time.Second}
 	if _, took := f.run(f.watch()); float64(f.copies) > 0.01*250_000*took.Seconds() {
@@ -123,8 +137,8 @@ func TestCopiesAreUnderOnePercentOfALargeFleetsRequests(t *testing.T) {
 func TestAFaultInTwoPercentOfARareRouteIsCaught(t *testing.T) {
 	for name, differs := range map[string]control.FieldTally{"repeatable": repeatable, "by chance": {Differed: 1, Samples: 1}} {
 		random, missed := rand.New(rand.NewPCG(1, 2)), 0
-		for range 500 {
-			f := &fleet{rates: larkspur(8000), starting: 10 * time.Second, sample: func(route int, tally *control.RouteTally) {
+		for i := range 500 {
+			f := &fleet{rates: larkspur(8000), starting: 10 * time.Second, busy: float64(i%2) * 0.7, sample: func(route int, tally *control.RouteTally) {
 				if route == 5 && random.Float64() < 0.02 {
 					count(tally, "answer:cents", differs)
 				}
@@ -210,7 +224,7 @@ func TestWhatIsExpectedOrNewIsNotCompared(t *testing.T) {
 	next.Program.Tables = []schema.Table{{Name: "audit"}, {Name: "@task/mail.Remind"}}
 	w := New(0, Config{Old: shop(1, 3), New: next, Expected: []string{"answer:build", "GET /r1/{other} status", "GET /r2/{id}", "signal:sales"}})
 	orders := w.Step(1, Facts{PerSecond: []float64{1, 1, 1}}).Orders
-	const common = "write:audit send:mail.Remind delay:mail.Remind answer:build"
+	const common = "write:audit send:mail.Remind delay:mail.Remind cancel:mail.Remind answer:build"
 	if got, want := fmt.Sprint(orders.OneIn, orders.Expected), "[1 1 0] [["+common+"] ["+common+" status] ["+common+"]]"; got != want {
 		t.Errorf("the orders are %s, and not %s", got, want)
 	}

@@ -11,8 +11,8 @@ const (
 	// unevenCost turns the variance of busyness into the part of the CPU that it takes to even it out.
 	unevenCost = 6
 	// A kind whose calls cannot go elsewhere counts as headroom times as busy as it is,
-	// which gets it the fastest machines.
-	headroom = 1.15
+	// which gets it the fastest machines. One that a replica limit keeps from growing gets more.
+	headroom, limitedHeadroom = 1.15, 1.25
 	// swapsEach is the swaps that are tried, for each machine.
 	swapsEach = 200
 )
@@ -25,10 +25,12 @@ func (p *Planner) fit(model *layout.Model, wants []layout.Set, changePrice float
 	ratios, cpu := model.Busyness(model.Balance(l.Alike(), roughIterations), model.Shares(), nil)
 	work, power := make([]float64, len(l)), make([]float64, len(l))
 	var fleet float64
-	fixed := p.fixed(l)
+	atLimit := p.atLimit(l)
 	for k, kind := range l.Alike() {
 		work[k], power[k] = ratios[k]*p.rules.Power(&kind), p.rules.Power(&l[k])
-		if fleet += power[k]; !kind.Modules.And(fixed).Empty() {
+		if fleet += power[k]; !kind.Modules.And(atLimit).Empty() {
+			work[k] *= limitedHeadroom
+		} else if !kind.Modules.And(p.keyed).Empty() {
 			work[k] *= headroom
 		}
 	}
@@ -64,10 +66,8 @@ func (p *Planner) layoutOf(wants []layout.Set) (l layout.Layout, kinds []int) {
 	return l, kinds
 }
 
-// fixed returns the modules whose work cannot be shared out further: the keyed, and
-// those with all the replicas that they may have.
-func (p *Planner) fixed(l layout.Layout) layout.Set {
-	modules := p.keyed
+// atLimit returns the modules that have all the replicas that they may have.
+func (p *Planner) atLimit(l layout.Layout) (modules layout.Set) {
 	for m, replicas := range p.rules.Replicas(l) {
 		if limit := p.rules.Modules[m].Limit; replicas >= limit && limit < len(p.members) {
 			modules.Add(m)

@@ -83,7 +83,7 @@ func (p *Planner) zoneLoss() *ZoneLoss {
 		losses = append(losses, p.lossOf(zone, now))
 	}
 	worst := slices.MaxFunc(losses, func(a, b ZoneLoss) int { return cmp.Or(a.gravity()-b.gravity(), cmp.Compare(a.CPU, b.CPU)) })
-	worst.MachinesNeeded = p.machinesNeeded(worst, now.cores, slices.Sorted(maps.Keys(zones)))
+	worst.MachinesNeeded = p.sizeFor(worst, now.cores, slices.Sorted(maps.Keys(zones)))
 	return &worst
 }
 

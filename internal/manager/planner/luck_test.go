@@ -22,6 +22,7 @@ var (
 func BenchmarkLuck(b *testing.B) {
 	for _, s := range []scenario{
 		{larkspur(b), 8}, {larkspur(b), 12}, {larkspur(b), 20}, {larkspur(b), 150},
+		{atomicLarkspur(b), 8}, {atomicLarkspur(b), 20}, {atomicLarkspur(b), 24}, {atomicLarkspur(b), 150},
 		{generate(b, simulate.Spec{Seed: *firstSeed, Modules: 30, Machines: 3}), 10},
 		{generate(b, simulate.Spec{Seed: *firstSeed + 1, Modules: 70, Machines: 4}), 12},
 	} {
@@ -29,19 +30,26 @@ func BenchmarkLuck(b *testing.B) {
 		if !strings.Contains(name, *only) {
 			continue
 		}
-		const header = "remote calls and hops | the first route's | µs | busiest CPU | shapes | starts"
+		const header = "remote calls and hops | the first route's calls | its hops | the second's calls and hops | µs | busiest CPU | shapes | starts"
 		figures := make([][]float64, *luckRuns)
 		table(name+" | "+header, len(figures), func(i int) string {
 			c := onPackets(s.workload, s.machines, *firstSeed+uint64(i), *spread)
-			if c.Noise = 0.08; s.workload.Name != "larkspur" {
+			if c.Noise = 0.08; !strings.HasPrefix(s.workload.Name, "larkspur") {
 				c.Rate *= 0.7
+			}
+			if s.workload.Name == "larkspur-atomic" {
+				namingKeys(c)
+			}
+			if s.workload.Name == "larkspur-atomic" && s.machines%3 == 0 {
+				inZones(c, s.machines/3, s.machines/3, s.machines/3)
 			}
 			c.Controls.Searchers = *searchers
 			warmUp(b, c)
 			c.Run(time.Minute)
 			last, summary := meanSecond(c), c.Planner.Summary()
 			figures[i] = []float64{
-				last.MeanRemote + last.Hops, last.Remote[0] + last.RouteHops[0], last.CPU, last.Peak, float64(len(summary.Shapes)), float64(summary.Starts.Move),
+				last.MeanRemote + last.Hops, last.Remote[0], last.RouteHops[0], c.Last.Remote[1] + c.Last.RouteHops[1],
+				last.CPU, last.Peak, float64(len(summary.Shapes)), float64(summary.Starts.Move),
 			}
 			if *verbose {
 				return fmt.Sprintf("%d | %s\n%s", i, cells(figures[i]), strings.Join(c.Planner.TakeNotes(), "\n"))
@@ -69,7 +77,7 @@ func TestSearchesSideBySideGiveTheBestOfTheirResults(t *testing.T) {
 	for range searches {
 		scores = append(scores, model.Score(search.Improve(model, goal, seeded(seeds.Uint64()))))
 	}
-	if got := model.Score(search.BestOf(searches, model, goal, seeded(1))); got != slices.Min(scores) || got == slices.Max(scores) {
+	if got := model.Score(search.BestOf(searches, 2, model, goal, seeded(1))); got != slices.Min(scores) || got == slices.Max(scores) {
 		t.Errorf("the score is %v, and those of the searches alone are %v", got, scores)
 	}
 }

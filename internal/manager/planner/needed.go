@@ -42,7 +42,8 @@ const usualUnevenness = 1.25
 // version, that says little of the load, and an autoscaler that followed it would cause more starts. So it then goes by the requests.
 func (p *Planner) withoutChanges(needed float64) float64 {
 	demand := p.profile.Demand()
-	changing := slices.ContainsFunc(p.present, func(m *machine) bool { return m.Routed() != m.Want })
+	// For a while after machines have joined, the means of the others still hold the work that has left them.
+	changing := p.within(expectedFor, p.arrivedAt) || slices.ContainsFunc(p.present, func(m *machine) bool { return m.Routed() != m.Want })
 	if changing || !p.usageIsSteady() && !p.controls.Frozen {
 		return min(needed, demand*cmp.Or(p.outage.coresPerDemand, usualUnevenness))
 	}

@@ -42,9 +42,11 @@ func (p *Planner) affordablePace(model *layout.Model, current layout.Layout, why
 	total, ok := p.usageOf(everyMachine)
 	before := peakCPU(model, model.Balance(current, roughIterations))
 	after := peakCPU(model, model.Balance(o.reached, roughIterations))
+	// A kind that has no CPU left is overloaded by any step, but then staying costs too.
+	harms := o.overloads && (!p.outOfRoom() || o.price > (1-after/before)*float64(len(p.members))*usualHorizon)
 	switch {
 	// The score would pay any price to give a lost zone's modules their replicas back. Only relief for the busiest kind is worth a move.
-	case failing == 0 && p.informed && p.zoneIsLost() && (o.overloads || before < (1+2*minGain)*after || p.within(aftermath, p.outage.resizedAt)):
+	case failing == 0 && p.informed && p.zoneIsLost() && p.someZoneIsMostlyAbsent() && (harms || before < (1+2*minGain)*after || p.within(aftermath, p.outage.resizedAt)):
 		return 0
 	case failing == 0 && o.share == hurriedShare: // the overload in which it was found has ended
 		return p.affordableShare()
@@ -95,9 +97,12 @@ func (p *Planner) seek(model *layout.Model, current layout.Layout, first bool, r
 	// there, and wherever no overload waits for it.
 	small, saturated := len(p.members) <= smallFleet, slices.ContainsFunc(p.present, p.saturated)
 	thorough := first && (small || !saturated)
-	if first && small || saturated && (first || p.overload() > 0) {
+	switch {
+	case !first && p.zoneIsLost(): // Survivors need relief soon, and not the best layout for a fleet that will change again.
+		horizon = quickPayback
+	case first && small, saturated && (first || p.overload() > 0):
 		horizon = longHorizon
-	} else if first {
+	case first:
 		horizon = firstHorizon
 	}
 	r := &p.review
@@ -107,7 +112,7 @@ func (p *Planner) seek(model *layout.Model, current layout.Layout, first bool, r
 	if thorough && !saturated {
 		searchers = p.controls.Searchers
 	}
-	found, reachable := p.quote(model, current, search.BestOf(searchers, model, goal, p.random), max(price, changePrice(model, current, swapHorizon)))
+	found, reachable := p.quote(model, current, search.BestOf(searchers, searchers, model, goal, p.random), max(price, changePrice(model, current, swapHorizon)))
 	if reachable {
 		r.offer, r.deadEnds = found, 0
 		return

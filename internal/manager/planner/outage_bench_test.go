@@ -65,3 +65,30 @@ func BenchmarkZoneOutage(b *testing.B) {
 			outage.Round(time.Millisecond), status.Round(time.Millisecond))
 	})
 }
+
+// BenchmarkSurvivors loses each zone in turn during a rollout, at a load that leaves the survivors about 72% busy.
+func BenchmarkSurvivors(b *testing.B) {
+	for _, each := range []int{7, 8, 20} {
+		figures := make([][]float64, *luckRuns)
+		table(fmt.Sprint(3*each, " machines | the busiest survivor after 10 s | after 30 s | after 60 s | failed, s | module starts"), len(figures), func(i int) string {
+			c := namingKeys(inZones(onPackets(atomicLarkspur(b), 3*each, *firstSeed+uint64(i), 0), each, each, each))
+			c.Staggered, c.Rate = true, 0.7*c.Rate
+			c.Planner.ScaleEffort(0.3)
+			warmUp(b, c)
+			c.Controls.Rollout, c.MayLose = true, true
+			before := c.Planner.Summary().Starts
+			setDown(c, fmt.Sprint("zone", i%3), true)
+			var failed float64
+			for _, seconds := range []int{10, 20, 30} {
+				for range seconds {
+					c.Run(time.Second)
+					failed += c.Last.Failed
+				}
+				figures[i] = append(figures[i], c.Last.Peak)
+			}
+			figures[i] = append(figures[i], failed, float64(c.Planner.Summary().Starts.Move-before.Move))
+			return fmt.Sprintf("%d | %s", i, cells(figures[i]))
+		})
+		fmt.Printf("| mean | %s |\n", cells(means(figures)))
+	}
+}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/manager/planner/simulate"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 // upsetInAnOutage returns a fleet 45 s after the last of three deaths or drains, which came while a zone was lost or withheld.
@@ -54,10 +53,6 @@ func TestRepairsAndDrainsGoOnThroughAZonesOutage(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			c := upsetInAnOutage(t, seed)
-			// A draining machine keeps a module for as long as a regrouping has left that short of replicas.
-			for end := c.Now.Add(2 * time.Minute); c.Planner.Moving() && c.Now < end; {
-				c.Run(time.Second)
-			}
 			wantDrained(t, c)
 			if t.Failed() || c.Violation != nil || c.Planner.Problem() != nil {
 				t.Errorf("the planner's problem is %v, after %q", c.Planner.Problem(), c.Planner.TakeNotes())
@@ -74,11 +69,12 @@ func TestADrainingMachineIsTheFirstToGiveUpAModule(t *testing.T) {
 	}
 }
 
-// Only three seeds of the first 1,000 show it, so a change of the planner may hide it without fixing it. Then look for others with -upsets 1000.
+// Under one seed in a hundred, the machines that are to take a module have no memory for it yet. A change of the search changes which.
 func TestADrainDoesNotWaitForAModuleThatIsShortOfReplicas(t *testing.T) {
 	t.Parallel()
-	wrong := errors.Join(checkDrained(upsetInAnOutage(t, 550)), checkDrained(upsetInAnOutage(t, 771)))
-	knownbug.Expect(t, "drain-waits-for-a-regrouping", wrong)
+	for _, seed := range []uint64{285, 365} {
+		wantDrained(t, upsetInAnOutage(t, seed))
+	}
 }
 
 func TestNoRepairOrDrainWaitsForItsTurnInARegrouping(t *testing.T) {

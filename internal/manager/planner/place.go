@@ -12,6 +12,9 @@ import (
 // repairEvery is how often a layout that could not be made legal is tried again.
 const repairEvery = 5 * time.Second
 
+// A layout for saved traffic is kept for good, and no request waits for it. So it gets several searches even on one core.
+const searchesForSavedTraffic = 4
+
 // place brings the layout in line with the rules, disturbing as little as it can.
 func (p *Planner) place() {
 	p.repairAt = p.now.Add(repairEvery)
@@ -30,9 +33,15 @@ func (p *Planner) place() {
 	if p.migration.optional() && p.zoneIsLost() || p.migration.staggered && p.membersLackModule() {
 		p.stayPut()
 	}
-	current := p.wanted()
+	current, refilled := p.refillDrained(p.wanted())
 	broken := p.rules.Check(current)
+	if refilled {
+		p.note("other machines take the places of draining ones, whose kind would be too busy")
+	}
 	if p.problem = nil; broken == nil {
+		if refilled {
+			p.adopt(p.assign(current), repair, p.affordableShare())
+		}
 		return
 	}
 	random := p.random
@@ -105,10 +114,11 @@ func (p *Planner) placeFirst() {
 	trimmed := slices.ContainsFunc(p.members, func(m *machine) bool { return !p.rules.Fits(m.Class, m.former) })
 	if !p.informed || trimmed || p.rules.Check(p.wanted()) != nil {
 		model := p.model()
-		best := search.Improve(model, search.Goal{
-			Current: start, ChangePrice: changePrice(model, start, longHorizon), Effort: p.review.effort,
-			Thorough: !p.informed && p.profile.Informed(),
-		}, p.random)
+		goal, searches := search.Goal{Current: start, ChangePrice: changePrice(model, start, longHorizon), Effort: p.review.effort}, 1
+		if goal.Thorough = !p.informed && p.profile.Informed(); goal.Thorough && p.profile.Assumed() {
+			searches = searchesForSavedTraffic
+		}
+		best := search.BestOf(searches, p.controls.Searchers, model, goal, p.random)
 		model.Allowance = layout.Tolerable
 		if score := model.Score(start); !p.informed || score-model.Score(best) > leastGain*model.RequestCPU() {
 			start = best
@@ -133,8 +143,14 @@ func (p *Planner) rememberAbsent() {
 		m := p.byName[name]
 		m.former, m.seenAt = modules, p.now.Add(-silence)
 	}
+	p.expected = 0
+	for _, m := range p.all {
+		if !m.here && p.expects(m) {
+			p.expected++
+		}
+	}
 	slices.SortFunc(p.all, func(a, b *machine) int { return cmp.Compare(a.Name, b.Name) })
-	p.rules.Zones = p.equalZones()
+	p.deriveRules()
 }
 
 // pack returns a layout made without regard to traffic, or says why there is none.

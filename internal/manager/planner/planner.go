@@ -112,6 +112,7 @@ type Planner struct {
 	// saturatedAt is when a machine last reported that requests took all its CPU.
 	saturatedAt clock.Time
 	outage      outage
+	lasting     lastingUnevenness
 	migration   migration
 	review      review
 	routing     routing

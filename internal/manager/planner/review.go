@@ -109,7 +109,7 @@ func (p *Planner) reviewPeriodically() {
 		return
 	}
 	p.consider(why, min(elapsed, 2*profile.Period).Seconds())
-	if why == lasting && !r.spread && !absent && !p.within(expectedFor, p.arrivedAt) && p.migration.cause == none && p.overload() == 0 {
+	if why == lasting && !r.spread && !absent && !p.zoneIsLost() && !p.within(expectedFor, p.arrivedAt) && p.migration.cause == none && p.overload() == 0 {
 		p.respread()
 	}
 }

@@ -152,15 +152,17 @@ func TestWeightsAllowForABalancerThatSteersRoutes(t *testing.T) {
 
 func TestABalancerThatFollowsTheIntakeEvensOutTheMachines(t *testing.T) {
 	t.Parallel()
+	c := onPackets(larkspur(t), 20, 1, 0)
+	c.Steered, c.Weighted = true, true
+	c.Planner.ScaleEffort(0.15)
+	warmUp(t, c)
+	c.Controls.Frozen = true // so that both ways meet one layout
 	peaks := map[bool]float64{}
-	for _, weighted := range []bool{false, true} {
-		c := onPackets(larkspur(t), 20, 1, 0)
-		c.Steered, c.Weighted = true, weighted
-		c.Planner.ScaleEffort(0.15)
-		full := warmUp(t, c)
-		peaks[weighted] = full.Peak
-		if full.Hops > 0.1 {
-			t.Errorf("weighted %v: %+v", weighted, full)
+	for _, c.Weighted = range []bool{true, false} {
+		c.Run(20 * time.Second)
+		full := meanSecond(c)
+		if peaks[c.Weighted] = full.Peak; full.Hops > 0.1 {
+			t.Errorf("weighted %v: %+v", c.Weighted, full)
 		}
 	}
 	if peaks[true] >= peaks[false] {

@@ -11,6 +11,9 @@ import (
 const (
 	// Speeds are measured while requests take at least leastUse of the fleet's CPU.
 	leastUse = 0.05
+	// They are not measured while over mostFailing of the requests fail, since work that is shed takes CPU and is not
+	// counted. One slow machine can fail fewer than that for good, unless routing learns that it is slow.
+	mostFailing = 0.1
 	// A measurement over halfTrust seconds of CPU counts as much as what was expected,
 	// since the kernel counts CPU in ticks of 10 ms.
 	halfTrust = 0.15
@@ -47,8 +50,7 @@ func (m *machine) noteWork(work float64, ran bool, seconds float64) {
 
 // measureSpeeds compares each machine's work with its CPU, given that of each serving kind.
 func (p *Planner) measureSpeeds(kinds []profile.Usage, fleet profile.Usage) {
-	// Work that is shed takes CPU and is not counted.
-	if p.profile.Failing() > 0 || p.profile.Busy(fleet) < leastUse*fleet.Available {
+	if p.profile.Failing() > mostFailing || p.profile.Busy(fleet) < leastUse*fleet.Available {
 		return
 	}
 	type sample struct {

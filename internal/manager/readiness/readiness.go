@@ -25,6 +25,9 @@ const (
 	// a single one of at least three. A smaller part of the fleet gets less, down to leastStragglerTime.
 	stragglerTime, leastStragglerTime = 10 * time.Second, 2 * time.Second
 	stragglerShare                    = 10
+	// Machines that lose starvedSteal of their CPU to a hypervisor may be stragglers too, up to one in starvedShare in all.
+	// Several share a host, so they come in groups, and the balancer already gives them little work.
+	starvedSteal, starvedShare = 1.0 / 3, 5
 	// A cut moves their load to the others. If that would fill those, the time does not run while a straggler is
 	// giving way to requests, up to slowedTime. Such a machine is working.
 	slowedTime = 2 * time.Minute
@@ -101,7 +104,8 @@ type machine struct {
 	name   string
 	slots  []control.Slot
 	slowed bool
-	cpu    float64
+	// cpu is the part of its cores in use, of which a hypervisor withheld the part steal.
+	cpu, steal float64
 	control.VersionStatus
 }
 
@@ -116,7 +120,10 @@ func (m machine) process(slot string) control.ProcessStatus {
 
 // Judge gives the verdict at now.
 func (j *Judge) Judge(now clock.Time, placement Placement, nodes []fleet.Node) Verdict {
-	machines := working(j.release, placement, nodes)
+	return j.judge(now, placement, working(j.release, placement, nodes), nodes)
+}
+
+func (j *Judge) judge(now clock.Time, placement Placement, machines []machine, nodes []fleet.Node) Verdict {
 	failure := cmp.Or(j.startFailure(machines), j.checkFailure(machines))
 	warning, total := outage(&j.release.Program, machines)
 	patience := failTime
@@ -128,7 +135,7 @@ func (j *Judge) Judge(now clock.Time, placement Placement, nodes []fleet.Node) V
 	// An open or a check may time out only because it has had no CPU.
 	failed := j.failing.lasted(now, failure != "" && !v.Overloaded, patience)
 	misfits := j.misfit.lasted(now, placement.Misfit != "" && !placement.Ready && len(machines) > 0, misfitTime)
-	few := placement.Ready && areFew(behind, len(machines))
+	few := placement.Ready && (areFew(behind, len(machines)) || mostlyStarved(machines, behind))
 	stuck := j.straggling.lasted(now, few && (!v.Slowed || j.othersHaveRoom(machines)), patienceFor(behind, len(machines)))
 	tooSlow := j.slowed.lasted(now, few, slowedTime)
 
@@ -187,13 +194,25 @@ func Overloaded(nodes []fleet.Node) bool {
 func working(release *control.Release, placement Placement, nodes []fleet.Node) (machines []machine) {
 	for _, n := range nodes {
 		if name := n.Machine.Name; n.Up && !n.Leaving {
-			machines = append(machines, machine{name, placement.Plan.Slots[name], n.Slowed || n.Overloaded, n.CPU, n.Find(release.Version)})
+			machines = append(machines, machine{name, placement.Plan.Slots[name], n.Slowed || n.Overloaded, n.CPU, n.Steal(), n.Find(release.Version)})
 		}
 	}
 	return machines
 }
 
 func areFew(behind, of int) bool { return behind <= of/stragglerShare || behind == 1 && of >= 3 }
+
+// mostlyStarved reports whether the stragglers would be few, but for a tolerable number that only lack CPU.
+func mostlyStarved(machines []machine, behind int) bool {
+	others := behind
+	for _, m := range machines {
+		failing := m.Problem != "" || slices.ContainsFunc(m.Processes, func(p control.ProcessStatus) bool { return p.Problem != "" })
+		if m.steal >= starvedSteal && m.lag() != "" && !failing {
+			others--
+		}
+	}
+	return behind <= len(machines)/starvedShare && areFew(others, len(machines))
+}
 
 func patienceFor(behind, of int) time.Duration {
 	return min(max(stragglerTime*stragglerShare*time.Duration(behind)/time.Duration(max(of, 1)), leastStragglerTime), stragglerTime)
@@ -207,11 +226,14 @@ func (j *Judge) othersHaveRoom(machines []machine) bool {
 	}
 	byModule := make([]replicas, len(j.release.Program.Modules))
 	for _, m := range machines {
-		ready := m.lag() == ""
+		ready, cpu := m.lag() == "", m.cpu
+		if !ready {
+			cpu *= 1 - m.steal // What its hypervisor withholds is no work for the others.
+		}
 		for _, slot := range m.slots {
 			for _, module := range slot.Modules {
 				r := &byModule[module]
-				if r.all, r.cpu = r.all+1, r.cpu+m.cpu; ready {
+				if r.all, r.cpu = r.all+1, r.cpu+cpu; ready {
 					r.ready++
 				}
 			}

@@ -128,6 +128,45 @@ func TestTheLastFewOfALargeFleetHoldNoCut(t *testing.T) {
 	}
 }
 
+func TestMachinesThatAHypervisorStarvesHoldNoCut(t *testing.T) {
+	const never = 5 * time.Minute
+	for name, c := range map[string]struct {
+		behind  int
+		steal   float64
+		problem string
+		want    time.Duration
+	}{
+		"a tenth":                   {60, 0.6, "", stragglerTime},
+		"a fifth":                   {120, 0.6, "", stragglerTime},
+		"more":                      {130, 0.6, "", never},
+		"a fifth that is only slow": {120, 0.1, "", never},
+		"a fifth that fails":        {120, 0.6, "boom", never},
+	} {
+		placement, nodes := fleetOf(600, func(i int, v *control.VersionStatus) {
+			if i < c.behind {
+				v.HasBinary, v.Problem = false, c.problem
+			}
+		})
+		release := &control.Release{Version: 1, Program: control.Program{Modules: make([]control.Module, 2)}}
+		machines := working(release, placement, nodes)
+		for i := range machines {
+			if m := &machines[i]; i < c.behind {
+				m.slowed, m.cpu, m.steal = true, 0.9, c.steal
+			} else {
+				m.cpu = 0.62
+			}
+		}
+		judge := NewJudge(release)
+		var waited time.Duration
+		for waited < never && !judge.judge(clock.Time(waited), placement, machines, nodes).Ready {
+			waited += time.Second
+		}
+		if waited < c.want || waited > c.want+time.Second {
+			t.Errorf("%s held the cut for %v, want %v", name, waited, c.want)
+		}
+	}
+}
+
 func TestARollbackWithNoRouteLeftWaitsForASlowOpen(t *testing.T) {
 	placement, nodes := twenty(func(_ int, v *control.VersionStatus) { v.Processes[0].Running[0].Down = "it has not returned" })
 	judge := NewJudge(&control.Release{Version: 1, Program: control.Program{Modules: make([]control.Module, 2)}})

@@ -223,7 +223,11 @@ func (d *Driver) awaitClose(now clock.Time) (_ Action, waits bool) {
 		return Action{}, false
 	}
 	if closing := d.Leases.Closing(now, s.Blue.Version); len(closing) > 0 && d.overdue != s.Blue.Version {
-		if now.Sub(d.closingSince) < s.closeTime() {
+		allowed := s.closeTime()
+		if s.Standby { // Its processes stay, so they begin no late Close.
+			allowed = control.CloseTimeout + s.Lease
+		}
+		if now.Sub(d.closingSince) < allowed {
 			return Action{Waiting: fmt.Sprintf("version %d is closing its modules", s.Blue.Version), Blockers: closing}, true
 		}
 		d.overdue = s.Blue.Version

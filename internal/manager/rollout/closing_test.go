@@ -158,6 +158,15 @@ func TestAStandbyThatNeverClosesIsWaitedForOnce(t *testing.T) {
 	}
 }
 
+// Only a process that exits begins a late Close.
+func TestAStandbyIsNotGivenTheTimeOfALateClose(t *testing.T) {
+	for standby, fenced := range map[bool]bool{true: true, false: false} {
+		c := newCloser(t, standby)
+		c.pass(settleTime+control.CloseTimeout+c.state.Lease+5*time.Second, true)
+		c.expect(fenced)
+	}
+}
+
 // Its process may stay until its node kills it, but it has had its time, and has no lease.
 func TestARetiredVersionThatIsStuckHoldsUpNoLaterOne(t *testing.T) {
 	c := newCloser(t, false)

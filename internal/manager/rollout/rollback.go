@@ -136,6 +136,22 @@ func (s *State) DropDeploys(rollback control.Version, wall time.Time) *State {
 	return next
 }
 
+// DropLate records as dropped a deploy whose command began before a rollback, and that has arrived only after it. Since
+// is the version that was next when the command began, or 0. It returns nil if there has been no such rollback.
+func (s *State) DropLate(deploy Request, since control.Version, wall time.Time) *State {
+	rollback := s.find(func(r Rollout) bool { return r.Rollback && r.Version >= since })
+	if since == 0 || rollback.Version == 0 {
+		return nil
+	}
+	return s.edit(0, func(s *State, _ *Rollout) {
+		s.Last++
+		deploy.Build.Origin = s.Last
+		late := Rollout{Request: deploy, Version: s.Last, Requested: wall}
+		late.end(Dropped, overtakenBy(rollback.Version), wall)
+		s.Rollouts = append(s.Rollouts, late)
+	})
+}
+
 // overtake ends every rollout that is ahead of the rollback with the given version. One that has
 // not been cut to is dropped, since it could no longer follow under its number.
 func (s *State) overtake(rollback control.Version, wall time.Time) *State {

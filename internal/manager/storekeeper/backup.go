@@ -14,6 +14,7 @@ import (
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 // The managers keep the plan of the continuous backup, and repeat it to every store server. So a server that
@@ -43,7 +44,7 @@ type storedPlan struct {
 	// real ones has another, and so does not write to the real backup.
 	Store uint64
 	// Plan has no secret key. Sealed is that key, under the managers' credential.
-	Plan   kv.BackupPlan
+	Plan   manage.BackupPlan
 	Sealed []byte
 	// Stop is the date of an order to stop, and Retention that of the plan which it ended. Plan is then zero.
 	Stop      kv.Instant    `cbor:",omitempty"`
@@ -60,7 +61,7 @@ func (s storedPlan) given() kv.Instant { return max(s.Plan.Given, s.Stop) }
 func DoubtBackupPlan() records.Write { return doubtedPlanKey.Set(true) }
 
 // PlanBackup serves admin.OpPlanBackup.
-func (k *Keeper) PlanBackup(ctx context.Context, plan kv.BackupPlan) (none struct{}, _ error) {
+func (k *Keeper) PlanBackup(ctx context.Context, plan manage.BackupPlan) (none struct{}, _ error) {
 	defer k.work.Ring()
 	shards := k.shards.Load()
 	switch {
@@ -93,7 +94,7 @@ func (k *Keeper) PlanBackup(ctx context.Context, plan kv.BackupPlan) (none struc
 		sealed := k.leader.Authority.Seal([]byte(plan.Target.SecretKey))
 		plan.Target.SecretKey = ""
 		next = storedPlan{
-			Store: shards.Store(), Plan: kv.BackupPlan{Given: given, Target: plan.Target, Retention: plan.Retention}, Sealed: sealed,
+			Store: shards.Store(), Plan: manage.BackupPlan{Given: given, Target: plan.Target, Retention: plan.Retention}, Sealed: sealed,
 			Servers: slices.Concat(shards.Shards...), Forgotten: old.Forgotten,
 		}
 	}
@@ -101,7 +102,7 @@ func (k *Keeper) PlanBackup(ctx context.Context, plan kv.BackupPlan) (none struc
 }
 
 // lastOrder returns the progress of a shard that knows of no earlier order than any other.
-func lastOrder(topology *kv.Topology) (last kv.BackupProgress) {
+func lastOrder(topology *manage.Topology) (last kv.BackupProgress) {
 	for _, in := range topology.Shards {
 		if in.Backup.Plan > last.Plan {
 			last = in.Backup
@@ -112,7 +113,7 @@ func lastOrder(topology *kv.Topology) (last kv.BackupProgress) {
 
 // backupPlan returns the last order that the managers or a shard know of, which is zero if there is none.
 // An error says why the operator must give it again.
-func (k *Keeper) backupPlan(topology *kv.Topology) (kv.BackupPlan, error) {
+func (k *Keeper) backupPlan(topology *manage.Topology) (manage.BackupPlan, error) {
 	now := kv.InstantOf(time.Now()) // It is read first, in case the process is paused.
 	doubted, err1 := doubtedPlanKey.Get(k.leader.Log())
 	stored, err2 := backupKey.Get(k.leader.Log())
@@ -120,16 +121,16 @@ func (k *Keeper) backupPlan(topology *kv.Topology) (kv.BackupPlan, error) {
 	outdated := last.Plan > stored.given()
 	switch err := errors.Join(err1, err2); {
 	case err != nil:
-		return kv.BackupPlan{}, err
+		return manage.BackupPlan{}, err
 	case !plan.Stops() && last.Plan == plan.Given+1:
 		return plan, errTakenBack
 	case outdated && last.Stopped():
-		return kv.BackupPlan{Given: last.Plan}, nil
+		return manage.BackupPlan{Given: last.Plan}, nil
 	case outdated && (plan.Stops() || last.Target != plan.Target.Location):
-		target := kv.BackupTarget{Location: cmp.Or(last.Target, "an unknown target")}
-		return kv.BackupPlan{Given: last.Plan, Target: target, Retention: last.Retention}, errLaterOrder
+		target := manage.BackupTarget{Location: cmp.Or(last.Target, "an unknown target")}
+		return manage.BackupPlan{Given: last.Plan, Target: target, Retention: last.Retention}, errLaterOrder
 	case plan.Stops():
-		return kv.BackupPlan{Given: stored.Stop}, nil
+		return manage.BackupPlan{Given: stored.Stop}, nil
 	case stored.Store != topology.Map.Store():
 		return plan, errOtherStore
 	case outdated:
@@ -152,7 +153,7 @@ func shipsDespite(err error) bool { return err == nil || errors.Is(err, errDoubt
 
 // checkBackedUp refuses a new shard that would end the continuous backup, given one of its servers.
 func (k *Keeper) checkBackedUp(ctx context.Context, next *kv.Map, server string) error {
-	if k.backsUp(&kv.Topology{Map: next}) {
+	if k.backsUp(&manage.Topology{Map: next}) {
 		if d, _ := k.client.Describe(ctx, server); d.Database != "" { // It has just answered a probe.
 			return errors.New("a PostgreSQL shard cannot be part of the continuous backup; run `placewell backup stop` first")
 		}
@@ -162,7 +163,7 @@ func (k *Keeper) checkBackedUp(ctx context.Context, next *kv.Map, server string)
 
 // unshippedLeaver returns a shard that is being removed, and whose last commits the backup has yet to get, or -1.
 // Its servers have the only copy of that log, so the removal must not end.
-func (k *Keeper) unshippedLeaver(topology *kv.Topology) int {
+func (k *Keeper) unshippedLeaver(topology *manage.Topology) int {
 	plan, err := k.backupPlan(topology)
 	for _, i := range topology.Map.Present() {
 		p := topology.Shards[i].Backup
@@ -174,7 +175,7 @@ func (k *Keeper) unshippedLeaver(topology *kv.Topology) int {
 }
 
 // checkLeaverShips fails if a removal has only the backup left to wait for, and that has a problem.
-func (k *Keeper) checkLeaverShips(topology *kv.Topology) error {
+func (k *Keeper) checkLeaverShips(topology *manage.Topology) error {
 	i := k.unshippedLeaver(topology)
 	if i < 0 || !topology.Shards[i].Answered() || len(topology.Shards[i].Keeps) > 0 {
 		return nil
@@ -202,7 +203,7 @@ func (k *Keeper) spreadBackupPlan(ctx context.Context) error {
 	defer calls.Wait()
 	for address, given := range forgotten {
 		calls.Go(func() {
-			if k.client.PlanBackup(ctx, address, kv.BackupPlan{Given: given}) == nil {
+			if k.client.PlanBackup(ctx, address, manage.BackupPlan{Given: given}) == nil {
 				k.backup.told.Store(address, given)
 			}
 		})
@@ -223,7 +224,7 @@ func (k *Keeper) spreadBackupPlan(ctx context.Context) error {
 
 // followStore keeps the logged plan true to the store, and returns its Forgotten.
 // Managers that doubt their plan stop no store, since they may be a rehearsal's.
-func (k *Keeper) followStore(topology *kv.Topology) (map[string]kv.Instant, error) {
+func (k *Keeper) followStore(topology *manage.Topology) (map[string]kv.Instant, error) {
 	k.backup.planning.Lock()
 	defer k.backup.planning.Unlock()
 	doubted, err1 := doubtedPlanKey.Get(k.leader.Log())
@@ -262,7 +263,7 @@ func (k *Keeper) followStore(topology *kv.Topology) (map[string]kv.Instant, erro
 
 // confirmPlan ends the doubt about a plan that a shard was obeying already, once all have answered and none knows better.
 // It must be called before the plan is given out.
-func (k *Keeper) confirmPlan(topology *kv.Topology, plan kv.BackupPlan) error {
+func (k *Keeper) confirmPlan(topology *manage.Topology, plan manage.BackupPlan) error {
 	unwitnessed, err := unwitnessedPlanKey.Get(k.leader.Log())
 	obeys := func(in kv.Inspection) bool { return in.Backup.Plan == plan.Given && in.Backup.Chain != "" }
 	// A shard that has the plan only from managers that were restored earlier knows no more than these.
@@ -278,7 +279,7 @@ func (k *Keeper) confirmPlan(topology *kv.Topology, plan kv.BackupPlan) error {
 	return nil
 }
 
-func anyHeard(topology *kv.Topology) bool {
+func anyHeard(topology *manage.Topology) bool {
 	return slices.ContainsFunc(topology.Shards, kv.Inspection.Answered)
 }
 
@@ -288,7 +289,7 @@ func (k *Keeper) NoteCopiedTable(ctx context.Context, table admin.CopiedTable) (
 	err := k.leader.Advance(k.leader.Rollouts().Copied(table.Name, sealOf(kv.Inspection{Seal: table.Seal}).Histories[table.From]))
 	k.leader.Deciding.Unlock()
 	// The new history is being copied to the seals meanwhile.
-	for again := err == nil; again; again = errors.Is(err, kv.ErrSealBroken) {
+	for again := err == nil; again; again = errors.Is(err, manage.ErrSealBroken) {
 		err = k.dispute(ctx, table.Name)
 	}
 	return none, err

@@ -12,6 +12,7 @@ import (
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 // A backup is as old as the last instant that a restore would accept. The managers need not reach the target, so they take that
@@ -51,7 +52,7 @@ type backupState struct {
 }
 
 // shippedByAll returns the instants for which every shard says that it has shipped a base and the log since.
-func shippedByAll(plan kv.Instant, topology *kv.Topology) (all kv.Period, exist bool) {
+func shippedByAll(plan kv.Instant, topology *manage.Topology) (all kv.Period, exist bool) {
 	all.To = math.MaxUint64
 	for _, i := range topology.Map.Present() {
 		switch p := topology.Shards[i].Backup; {
@@ -67,7 +68,7 @@ func shippedByAll(plan kv.Instant, topology *kv.Topology) (all kv.Period, exist 
 }
 
 // orderedFrom returns an instant from which the shards have dated all that they have shipped on one timescale, if they have.
-func orderedFrom(topology *kv.Topology) (from kv.Instant, ordered bool) {
+func orderedFrom(topology *manage.Topology) (from kv.Instant, ordered bool) {
 	var lists [][]string
 	for _, in := range topology.Shards {
 		if agreed := in.Backup.Agreed; agreed.At != 0 && !in.Backup.Ended {
@@ -77,11 +78,11 @@ func orderedFrom(topology *kv.Topology) (from kv.Instant, ordered bool) {
 	if len(lists) < 2 {
 		return 0, true
 	}
-	return from, kv.ShareAName(lists)
+	return from, manage.ShareAName(lists)
 }
 
 // advance returns the reach that follows r, by the shards' accounts.
-func (r reach) advance(topology *kv.Topology, now time.Time) reach {
+func (r reach) advance(topology *manage.Topology, now time.Time) reach {
 	if slices.ContainsFunc(topology.Shards, func(in kv.Inspection) bool { return in.Backup.Damage != "" }) {
 		return reach{Plan: r.Plan}
 	}
@@ -92,7 +93,7 @@ func (r reach) advance(topology *kv.Topology, now time.Time) reach {
 	return r
 }
 
-func (k *Keeper) measureBackup(plan kv.BackupPlan, topology *kv.Topology) (reach, extent) {
+func (k *Keeper) measureBackup(plan manage.BackupPlan, topology *manage.Topology) (reach, extent) {
 	b := &k.backup
 	b.measuring.Lock()
 	defer b.measuring.Unlock()
@@ -111,7 +112,7 @@ func (k *Keeper) measureBackup(plan kv.BackupPlan, topology *kv.Topology) (reach
 }
 
 // recordBackup lists a problem or a loss among the conditions, and logs the backup's measures when that is due.
-func (k *Keeper) recordBackup(topology *kv.Topology) error {
+func (k *Keeper) recordBackup(topology *manage.Topology) error {
 	failing, lost := notice.Subject{Kind: "backup_failing"}, notice.Subject{Kind: "backup_lost"}
 	h := k.backupHealth(topology)
 	if h != nil && h.Problem != "" {
@@ -145,13 +146,13 @@ func (k *Keeper) recordBackup(topology *kv.Topology) error {
 }
 
 // backupHealth returns nil if no continuous backup is planned.
-func (k *Keeper) backupHealth(topology *kv.Topology) *admin.BackupHealth {
+func (k *Keeper) backupHealth(topology *manage.Topology) *admin.BackupHealth {
 	shards := k.shards.Load()
 	if shards == nil {
 		return nil
 	}
 	if topology == nil || topology.Map == nil {
-		topology = &kv.Topology{Map: shards, Shards: make([]kv.Inspection, len(shards.Shards))} // None has been asked yet.
+		topology = &manage.Topology{Map: shards, Shards: make([]kv.Inspection, len(shards.Shards))} // None has been asked yet.
 	}
 	plan, err := k.backupPlan(topology)
 	if plan.Stops() {
@@ -168,7 +169,7 @@ func (k *Keeper) backupHealth(topology *kv.Topology) *admin.BackupHealth {
 	return h
 }
 
-func judgeBackup(plan kv.BackupPlan, topology *kv.Topology, restorable reach, now time.Time) *admin.BackupHealth {
+func judgeBackup(plan manage.BackupPlan, topology *manage.Topology, restorable reach, now time.Time) *admin.BackupHealth {
 	since := cmp.Or(min(restorable.Instant, restorable.Seen), plan.Given)
 	h := &admin.BackupHealth{
 		Target: plan.Target.Location, Retention: plan.Retention.String(),

@@ -6,6 +6,7 @@ import (
 
 	"github.com/placewell/placewell/internal/manager/rollout"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 // The store can be restored only to instants at which every shard that has records has a base. So a new shard
@@ -17,7 +18,7 @@ type sighting struct {
 }
 
 // awaitsNewestBase reports whether a shard that is being added must not be given slots yet.
-func (k *Keeper) awaitsNewestBase(topology *kv.Topology) bool {
+func (k *Keeper) awaitsNewestBase(topology *manage.Topology) bool {
 	newest := len(topology.Shards) - 1
 	told := func(in kv.Inspection) bool { return in.Answered() && len(in.Settings.Map.Shards) > newest }
 	if newest == 0 || !topology.Map.Adding(newest) || slices.ContainsFunc(topology.Shards[:newest], told) || !k.backsUp(topology) {
@@ -27,7 +28,7 @@ func (k *Keeper) awaitsNewestBase(topology *kv.Topology) bool {
 }
 
 // awaitsBases reports whether the first version of a generation must not be cut to yet.
-func (k *Keeper) awaitsBases(topology *kv.Topology, state *rollout.State) bool {
+func (k *Keeper) awaitsBases(topology *manage.Topology, state *rollout.State) bool {
 	if !state.Restored || state.Active().Phase != rollout.Starting || topology.Map == nil || !k.backsUp(topology) {
 		return false
 	}
@@ -36,7 +37,7 @@ func (k *Keeper) awaitsBases(topology *kv.Topology, state *rollout.State) bool {
 	})
 }
 
-func (k *Keeper) backsUp(topology *kv.Topology) bool {
+func (k *Keeper) backsUp(topology *manage.Topology) bool {
 	plan, err := k.backupPlan(topology)
 	return !plan.Stops() && shipsDespite(err)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 // A shard mends a target that has lost files by shipping a new base, and the backup's age then shows nothing. But earlier
@@ -30,7 +31,7 @@ type extent struct {
 }
 
 // follow returns the extent after a look at the shards.
-func (e extent) follow(plan kv.BackupPlan, topology *kv.Topology, now time.Time) extent {
+func (e extent) follow(plan manage.BackupPlan, topology *manage.Topology, now time.Time) extent {
 	if e.Plan != plan.Given {
 		if e.forgetBefore(kv.InstantOf(now.Add(-e.Retention))); e.Target != plan.Target.Location {
 			e = extent{}

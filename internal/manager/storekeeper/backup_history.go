@@ -4,15 +4,15 @@ import (
 	"math/rand/v2"
 
 	"github.com/placewell/placewell/internal/manager/records"
-	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 // backupHistoryKey outlasts every plan, since a later one may return to an earlier target. backupState.planning guards its changes.
-const backupHistoryKey = records.Key[kv.BackupHistory]("backup-history")
+const backupHistoryKey = records.Key[manage.BackupHistory]("backup-history")
 
 // followChains logs this leadership, and the chains that the shards write under a plan. It returns the plan with both.
 // That names the leadership even if the log could not take it, so that no shard writes under the name of an earlier one.
-func (k *Keeper) followChains(topology *kv.Topology, plan kv.BackupPlan) (kv.BackupPlan, error) {
+func (k *Keeper) followChains(topology *manage.Topology, plan manage.BackupPlan) (manage.BackupPlan, error) {
 	b := &k.backup
 	b.planning.Lock()
 	defer b.planning.Unlock()

@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 func TestABackupIsAsOldAsItsLastRestorableInstant(t *testing.T) {
 	t.Parallel()
 	now := time.Unix(1_800_000_000, 0)
 	ago := func(seconds time.Duration) kv.Instant { return kv.InstantOf(now.Add(-seconds * time.Second)) }
-	plan, shards := kv.BackupPlan{Given: ago(600)}, &kv.Map{Epoch: 1, Shards: [][]string{{"127.0.0.1:1"}}}
+	plan, shards := manage.BackupPlan{Given: ago(600)}, &kv.Map{Epoch: 1, Shards: [][]string{{"127.0.0.1:1"}}}
 	for name, c := range map[string]struct {
 		progress kv.BackupProgress
 		age      float64
@@ -25,7 +26,7 @@ func TestABackupIsAsOldAsItsLastRestorableInstant(t *testing.T) {
 		"old plan": {kv.BackupProgress{Plan: 1, Base: 1, Instant: ago(1)}, 600, "has shipped nothing"},
 	} {
 		in := kv.Inspection{Settings: kv.Settings{Map: shards}, Members: shards.Shards[0], Backup: c.progress}
-		topology := &kv.Topology{Map: shards, Shards: []kv.Inspection{in}}
+		topology := &manage.Topology{Map: shards, Shards: []kv.Inspection{in}}
 		h := judgeBackup(plan, topology, reach{Plan: plan.Given}.advance(topology, now), now)
 		if h.AgeSeconds != c.age || !strings.Contains(h.Problem, c.problem) || (h.Problem == "") != (c.problem == "") {
 			t.Errorf("%s: the age is %v, and the problem %q", name, h.AgeSeconds, h.Problem)
@@ -37,9 +38,9 @@ func TestABackupAgesWhileItsShardsOrderIsNotKnown(t *testing.T) {
 	t.Parallel()
 	now := time.Unix(1_800_000_000, 0)
 	ago := func(seconds time.Duration) kv.Instant { return kv.InstantOf(now.Add(-seconds * time.Second)) }
-	plan, shards := kv.BackupPlan{Given: ago(600)}, &kv.Map{Epoch: 1, Shards: [][]string{{"127.0.0.1:1"}, {"127.0.0.1:2"}}}
+	plan, shards := manage.BackupPlan{Given: ago(600)}, &kv.Map{Epoch: 1, Shards: [][]string{{"127.0.0.1:1"}, {"127.0.0.1:2"}}}
 	for second, want := range map[kv.Timescales]float64{"b.c": 1, "c": 30} {
-		topology := &kv.Topology{Map: shards}
+		topology := &manage.Topology{Map: shards}
 		for i, timescales := range []kv.Timescales{"a.b", second} {
 			p := kv.BackupProgress{Plan: plan.Given, Base: 1, Instant: ago(1), Agreed: kv.Agreement{At: ago(29), From: ago(29), Timescales: timescales}}
 			topology.Shards = append(topology.Shards, kv.Inspection{Settings: kv.Settings{Map: shards}, Members: shards.Shards[i], Backup: p})
@@ -54,8 +55,8 @@ func TestABackupAgesWhileItsShardsOrderIsNotKnown(t *testing.T) {
 // The shard that is removed had the later base, so the other's gives instants that the store never had.
 func TestARemovedShardIsNoLossOfTheBackup(t *testing.T) {
 	t.Parallel()
-	plan, shards := kv.BackupPlan{Given: 1, Retention: time.Hour}, &kv.Map{Epoch: 1, Shards: [][]string{{"127.0.0.1:1"}, {"127.0.0.1:2"}}}
-	topology := &kv.Topology{Map: shards, Shards: []kv.Inspection{
+	plan, shards := manage.BackupPlan{Given: 1, Retention: time.Hour}, &kv.Map{Epoch: 1, Shards: [][]string{{"127.0.0.1:1"}, {"127.0.0.1:2"}}}
+	topology := &manage.Topology{Map: shards, Shards: []kv.Inspection{
 		{Backup: kv.BackupProgress{Plan: 1, Base: 10, Instant: 30}}, {Backup: kv.BackupProgress{Plan: 1, Base: 20, Instant: 30}},
 	}}
 	e := extent{}.follow(plan, topology, time.Time{})

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 // When a PostgreSQL primary goes back to older files, a standby that was not built again holds a log which the primary has lost.
@@ -28,7 +29,7 @@ func (served postgresRun) mayHaveLostLog(in kv.Inspection) bool {
 }
 
 // awaitedCluster names a shard that may begin a generation only in a new PostgreSQL cluster, and what to do, or returns "".
-func (k *Keeper) awaitedCluster(topology *kv.Topology) string {
+func (k *Keeper) awaitedCluster(topology *manage.Topology) string {
 	known, unvouched := k.progress.all(), k.unvouched(topology)
 	for i, in := range topology.Shards {
 		goesBack := in.Stopped || in.Empty || in.Held || slices.Contains(unvouched, i)

@@ -10,6 +10,7 @@ import (
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -32,9 +33,9 @@ func keepOnFullDisks(t *testing.T) (*Keeper, *kv.Map) {
 
 func TestTheBackupFollowsAShardWhileTheManagersDisksAreFull(t *testing.T) {
 	k, shards := keepOnFullDisks(t)
-	plan := kv.BackupPlan{Target: kv.BackupTarget{Location: "/target"}}
+	plan := manage.BackupPlan{Target: manage.BackupTarget{Location: "/target"}}
 	k.leader.Log().(*watchedShard).log.Store(string(backupKey), backupKey.Set(storedPlan{Store: shards.Store(), Plan: plan, Servers: []string{"@replaced"}}).Value)
-	topology := &kv.Topology{Map: shards, Shards: []kv.Inspection{{Backup: kv.BackupProgress{Chain: "new", Joined: true}}}}
+	topology := &manage.Topology{Map: shards, Shards: []kv.Inspection{{Backup: kv.BackupProgress{Chain: "new", Joined: true}}}}
 	k.topology.Store(topology)
 	if _, err := k.followStore(topology); err != nil {
 		t.Errorf("no server gets the plan: %v", err)

@@ -9,6 +9,7 @@ import (
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 // Every command that lets a shard go on from older rows begins a generation of the store; see
@@ -31,7 +32,7 @@ func (k *Keeper) Resume(ctx context.Context, asked admin.Generation) (uint64, er
 }
 
 // discoverAll returns a topology in which every shard has answered or is empty. The caller holds k.Editing.
-func (k *Keeper) discoverAll(ctx context.Context) (*kv.Topology, error) {
+func (k *Keeper) discoverAll(ctx context.Context) (*manage.Topology, error) {
 	if k.unwitnessed() {
 		return nil, outcome.Refused(awaitingWitnesses)
 	}
@@ -46,7 +47,7 @@ func (k *Keeper) discoverAll(ctx context.Context) (*kv.Topology, error) {
 }
 
 // beginGeneration logs a generation, and puts every shard in it that is not empty. The caller holds k.Editing.
-func (k *Keeper) beginGeneration(ctx context.Context, topology *kv.Topology, asked admin.Generation) (next kv.Generation, _ error) {
+func (k *Keeper) beginGeneration(ctx context.Context, topology *manage.Topology, asked admin.Generation) (next kv.Generation, _ error) {
 	if topology.Map == nil {
 		return next, errors.New("the cluster has no store")
 	}
@@ -70,7 +71,7 @@ func (k *Keeper) beginGeneration(ctx context.Context, topology *kv.Topology, ask
 	var shards []int
 	for i, in := range topology.Shards {
 		if in.Stopped && !mayResume(i) {
-			return next, fmt.Errorf("%s has stopped too; %s", topology.Name(i), kv.AfterStop)
+			return next, fmt.Errorf("%s has stopped too; %s", topology.Name(i), manage.AfterStop)
 		}
 		if in.Answered() {
 			shards = append(shards, i)

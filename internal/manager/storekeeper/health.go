@@ -9,7 +9,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/rollout"
-	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 // Health describes the store as it was last seen.
@@ -31,7 +31,7 @@ func (k *Keeper) Replicas(ctx context.Context) [][]admin.Replica {
 }
 
 // health describes the store by a topology, which may be nil.
-func (k *Keeper) health(topology *kv.Topology) (h admin.StoreHealth) {
+func (k *Keeper) health(topology *manage.Topology) (h admin.StoreHealth) {
 	if asking := k.unwitnessed(); topology == nil || asking {
 		return admin.StoreHealth{Reading: k.shards.Load() != nil, Asking: asking, Backup: k.backupHealth(k.topology.Load())}
 	}

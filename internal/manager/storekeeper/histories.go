@@ -13,6 +13,7 @@ import (
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/manager/rollout"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 // Each seal has a copy of the tables' histories, which follows the log within a look at the shards. No version is cut to
@@ -23,7 +24,7 @@ import (
 const maxCopiedSeal = kv.MaxValue * 3 / 4
 
 // recalled returns state, with what the seals know if it follows a restore.
-func recalled(topology *kv.Topology, state *rollout.State) *rollout.State {
+func recalled(topology *manage.Topology, state *rollout.State) *rollout.State {
 	if !state.Restored {
 		return state
 	}
@@ -102,7 +103,7 @@ func (k *Keeper) syncHistories(ctx context.Context) error {
 }
 
 // latestSealed returns the latest version that the seals know of. A seal from an earlier generation may be another cluster's.
-func latestSealed(topology *kv.Topology) (version uint64) {
+func latestSealed(topology *manage.Topology) (version uint64) {
 	for _, in := range topology.Shards {
 		if at := sealOf(in).CopiedAt; at.Generation == in.Settings.Generation && !in.Held {
 			version = max(version, at.Version)
@@ -130,7 +131,7 @@ func withHistories(in kv.Inspection, state *rollout.State) []byte {
 }
 
 // awaitsHistories reports whether a shard that serves has yet to note what the next cut promises. A rollback waits only as in awaitsExpiries.
-func awaitsHistories(topology *kv.Topology, state *rollout.State) bool {
+func awaitsHistories(topology *manage.Topology, state *rollout.State) bool {
 	green := state.Active()
 	if green.Phase != rollout.Starting || green.HasServed() || reflect.DeepEqual(state.Data.PromisedHistories(), state.Data.Histories) {
 		return false
@@ -138,7 +139,7 @@ func awaitsHistories(topology *kv.Topology, state *rollout.State) bool {
 	return slices.ContainsFunc(topology.Shards, func(in kv.Inspection) bool { return withHistories(in, state) != nil })
 }
 
-func (k *Keeper) copyHistories(ctx context.Context, topology *kv.Topology, state *rollout.State) error {
+func (k *Keeper) copyHistories(ctx context.Context, topology *manage.Topology, state *rollout.State) error {
 	ctx, cancel := context.WithTimeout(ctx, tellFor)
 	defer cancel()
 	for i, in := range topology.Shards {
@@ -147,7 +148,7 @@ func (k *Keeper) copyHistories(ctx context.Context, topology *kv.Topology, state
 			continue
 		}
 		// A seal that a deploy has changed meanwhile is copied to at the next look.
-		if err := k.client.Reseal(ctx, i, in.Seal, next); err != nil && !errors.Is(err, kv.ErrSealBroken) {
+		if err := k.client.Reseal(ctx, i, in.Seal, next); err != nil && !errors.Is(err, manage.ErrSealBroken) {
 			return err
 		}
 		k.work.Ring()

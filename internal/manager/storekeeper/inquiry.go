@@ -13,6 +13,7 @@ import (
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/testimony"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 // The leader answers a server's kv.Doubt with its own mark of the shard, and with the commits that the machines were told of.
@@ -49,7 +50,7 @@ type inquiries struct {
 }
 
 // answerDoubt sends a server its verdict, with a reminder, if there is one within this round.
-func (k *Keeper) answerDoubt(ctx context.Context, address string, appeal kv.Appeal, reminder kv.Reminder) {
+func (k *Keeper) answerDoubt(ctx context.Context, address string, appeal kv.Appeal, reminder manage.Reminder) {
 	const tries = 4
 	for try := 0; appeal.Doubt != 0 && try < tries; try++ {
 		if reminder.Verdict = k.inquire(reminder.Seen.Shard, appeal); reminder.Verdict != nil && k.stillLeads() {
@@ -116,7 +117,7 @@ func (in *inquiries) current() map[kv.Doubt]*inquiry {
 }
 
 // awaitedWitnesses names a shard that waits for silent machines, or returns "".
-func (k *Keeper) awaitedWitnesses(topology *kv.Topology) string {
+func (k *Keeper) awaitedWitnesses(topology *manage.Topology) string {
 	k.inquiries.mu.Lock()
 	defer k.inquiries.mu.Unlock()
 	for i := range topology.Shards {

@@ -8,13 +8,14 @@ import (
 
 	"github.com/placewell/placewell/internal/cluster/testimony"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
 var booking = kv.Key{Space: "bookings", Name: "one"}
 
-func (w *watchedShard) process(incarnation uint64) *kv.Client {
-	client := kv.NewClient(w.dialer(pki.Process), incarnation)
+func (w *watchedShard) process(incarnation uint64) *manage.Client {
+	client := manage.NewClient(w.dialer(pki.Process), incarnation)
 	w.t.Cleanup(client.Close)
 	client.SetMap(w.shards)
 	return client

@@ -12,7 +12,7 @@ import (
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/manager/leads"
-	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 // usageGrace is how long a server's usage may be late. One that is slower still misses a round.
@@ -23,7 +23,7 @@ func (k *Keeper) balanceLeads() {
 	var balancer leads.Balancer
 	ctx := k.ctx
 	for next := time.Now(); sleep.For(ctx, time.Until(next)); {
-		next = time.Now().Add(kv.UsagePeriod)
+		next = time.Now().Add(manage.UsagePeriod)
 		var shards [][]string
 		if m := k.shards.Load(); m != nil {
 			shards = m.Shards
@@ -40,10 +40,10 @@ func (k *Keeper) balanceLeads() {
 }
 
 // readUsage leaves out the servers that are silent, and those that refuse: PostgreSQL's have no lead.
-func (k *Keeper) readUsage(ctx context.Context, servers []string) map[string]kv.Usage {
-	ctx, cancel := context.WithTimeout(ctx, kv.UsagePeriod+usageGrace)
+func (k *Keeper) readUsage(ctx context.Context, servers []string) map[string]manage.Usage {
+	ctx, cancel := context.WithTimeout(ctx, manage.UsagePeriod+usageGrace)
 	defer cancel()
-	return fanout.Answers(servers, func(address string) (kv.Usage, error) { return k.client.Usage(ctx, address) })
+	return fanout.Answers(servers, func(address string) (manage.Usage, error) { return k.client.Usage(ctx, address) })
 }
 
 func (k *Keeper) handOver(ctx context.Context, move leads.Move) {
@@ -58,7 +58,7 @@ func (k *Keeper) handOver(ctx context.Context, move leads.Move) {
 }
 
 // avoidUnfit tells each leader of its unfit followers. It waits for no answer, since the next round repeats it.
-func (k *Keeper) avoidUnfit(ctx context.Context, shards [][]string, usage map[string]kv.Usage, unfit map[string]bool) {
+func (k *Keeper) avoidUnfit(ctx context.Context, shards [][]string, usage map[string]manage.Usage, unfit map[string]bool) {
 	for _, servers := range shards {
 		avoided := slices.DeleteFunc(slices.Clone(servers), func(address string) bool { return !unfit[address] })
 		leader := slices.IndexFunc(servers, func(address string) bool { return usage[address].Leading })

@@ -6,7 +6,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/manager/rollout"
-	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 // Invariant: an expiry that a cut has lengthened survives the loss of the managers. No version is cut to, even in a rollback,
@@ -36,7 +36,7 @@ func withNextExpiries(state *rollout.State) *rollout.State {
 }
 
 // awaitsExpiries reports whether no shard has yet noted an expiry that the next cut lengthens.
-func awaitsExpiries(topology *kv.Topology, state *rollout.State) bool {
+func awaitsExpiries(topology *manage.Topology, state *rollout.State) bool {
 	lengthens := lacksNextExpiries(state.Data.Histories, state)
 	if topology == nil || !lengthens && !state.Restored {
 		return lengthens
@@ -68,14 +68,14 @@ func (k *Keeper) noteUnreadSeals(state *rollout.State) error {
 	return k.leader.Commit(unreadSealsKey.Set(unread))
 }
 
-func silentAmong(topology *kv.Topology, shards []int) []int {
+func silentAmong(topology *manage.Topology, shards []int) []int {
 	return slices.DeleteFunc(slices.Clone(shards), func(i int) bool {
 		return i >= len(topology.Shards) || topology.Shards[i].Answered() || topology.Shards[i].Empty || topology.Shards[i].Removed
 	})
 }
 
 // readLateSeals logs the longer expiries of the unread shards that now answer. It comes before their seals are overwritten.
-func (k *Keeper) readLateSeals(topology *kv.Topology) error {
+func (k *Keeper) readLateSeals(topology *manage.Topology) error {
 	if !k.hasUnreadSeals() {
 		return nil
 	}

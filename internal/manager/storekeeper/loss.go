@@ -10,6 +10,7 @@ import (
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 // This file holds the operator's ways on from a store that has lost disks.
@@ -92,7 +93,7 @@ func (k *Keeper) Reset(ctx context.Context, _ struct{}) (names []string, _ error
 }
 
 // claimLostSlots gives each taker the slots that a lost giver owed it. While other givers are at work, it does not show as damaged.
-func (k *Keeper) claimLostSlots(ctx context.Context, topology *kv.Topology, generation kv.Generation) (err error) {
+func (k *Keeper) claimLostSlots(ctx context.Context, topology *manage.Topology, generation kv.Generation) (err error) {
 	for i, in := range topology.Shards {
 		if in.Lacking && err == nil {
 			err = k.resetShard(ctx, topology, i, generation)
@@ -101,7 +102,7 @@ func (k *Keeper) claimLostSlots(ctx context.Context, topology *kv.Topology, gene
 	return err
 }
 
-func (k *Keeper) resetShard(ctx context.Context, topology *kv.Topology, shard int, generation kv.Generation) error {
+func (k *Keeper) resetShard(ctx context.Context, topology *manage.Topology, shard int, generation kv.Generation) error {
 	if in := topology.Shards[shard]; in.Empty || in.Held && in.Restore.HasPartOfFile() {
 		if err := k.client.Hold(ctx, shard); err != nil {
 			return err

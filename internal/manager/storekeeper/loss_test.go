@@ -6,6 +6,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 func TestAStoreIsNotGivenUpInTheMiddleOfAHealthyMove(t *testing.T) {
@@ -13,7 +14,7 @@ func TestAStoreIsNotGivenUpInTheMiddleOfAHealthyMove(t *testing.T) {
 	s := &Keeper{Editing: sleep.NewMutex()}
 	s.shards.Store(moving)
 	giver, taker := kv.Inspection{Settings: kv.Settings{Map: moving}}, kv.Inspection{Settings: kv.Settings{Map: moving, Index: 1}, Lacking: true}
-	s.topology.Store(&kv.Topology{Map: moving, Shards: []kv.Inspection{giver, taker}})
+	s.topology.Store(&manage.Topology{Map: moving, Shards: []kv.Inspection{giver, taker}})
 	if _, err := s.Forget(t.Context(), struct{}{}); err == nil || !strings.Contains(err.Error(), "being added") {
 		t.Errorf("got %v", err)
 	}

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/placewell/placewell/internal/cluster/notice"
-	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 // shardNotices tells the operator what the shards have done by themselves.
@@ -12,7 +12,7 @@ type shardNotices struct {
 	leaders []string // of each shard, when it last answered
 }
 
-func (n *shardNotices) update(board *notice.Board, topology *kv.Topology) {
+func (n *shardNotices) update(board *notice.Board, topology *manage.Topology) {
 	for i, in := range topology.Shards {
 		if i == len(n.leaders) {
 			n.leaders = append(n.leaders, "")

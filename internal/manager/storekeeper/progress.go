@@ -11,6 +11,7 @@ import (
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 // The managers are the witness of every shard's history; see kv.Reminder.
@@ -70,7 +71,7 @@ func (p *progress) stale(shard kv.ShardID) bool {
 
 // noteLosses takes a new topology. A shard that is silent may still lack what it was known to lack.
 // With wentBack, a shard of which nothing is known may be one that the managers have forgotten.
-func (p *progress) noteLosses(topology *kv.Topology, wentBack bool) {
+func (p *progress) noteLosses(topology *manage.Topology, wentBack bool) {
 	if topology.Map == nil {
 		return // The store may yet be taken back.
 	}

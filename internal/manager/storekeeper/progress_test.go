@@ -22,6 +22,7 @@ import (
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/store"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -33,7 +34,7 @@ type watchedShard struct {
 	address   string
 	shards    *kv.Map
 	log       sync.Map
-	client    *kv.Client
+	client    *manage.Client
 	// confirm, if set, says whether the manager still leads.
 	confirm   func() error
 	witnesses []Witness
@@ -107,7 +108,7 @@ func withOldDisk(t *testing.T) (w *watchedShard, present, old string, seen kv.Ma
 	w = &watchedShard{t: t, authority: must.Have(pki.NewAuthority())(t), address: "127.0.8.1:0"}
 	present, old = t.TempDir(), t.TempDir()
 	stop := w.serve(present)
-	w.client = kv.NewClient(w.dialer(pki.Manager), 1)
+	w.client = manage.NewClient(w.dialer(pki.Manager), 1)
 	t.Cleanup(w.client.Close)
 	first := must.Have((*kv.Map)(nil).Add([]string{w.address}))(t)
 	must.Pass(t, w.client.Install(t.Context(), first))
@@ -131,7 +132,7 @@ func (w *watchedShard) seenSince(earlier kv.Mark) (seen kv.Mark) {
 func TestManagersThatWentBackWithAShardLearnOfThatFromAnother(t *testing.T) {
 	w, _, old, seen := withOldDisk(t)
 	twoShards := must.Have(w.shards.Add([]string{"other:1"}))(t)
-	var toOther kv.Reminder
+	var toOther manage.Reminder
 	w.leadUntil("another shard would be told of this one", func(k *Keeper) bool {
 		toOther = k.reminderFor(twoShards, 1)
 		return slices.Contains(toOther.Others, seen)

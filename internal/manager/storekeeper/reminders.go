@@ -10,6 +10,7 @@ import (
 	"github.com/placewell/placewell/internal/base/fanout"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 const (
@@ -24,7 +25,7 @@ func (k *Keeper) remindServers() {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	var busy, stopwatches sync.Map
-	umpire := kv.NewUmpire(k.client, k.leader.Confirm)
+	grantor := manage.NewGrantor(k.client, k.leader.Confirm)
 	for recalled := false; k.ctx.Err() == nil; sleep.For(k.ctx, remindEvery) {
 		shards := k.shards.Load()
 		if shards == nil {
@@ -46,7 +47,7 @@ func (k *Keeper) remindServers() {
 						defer busy.Delete(address)
 						reminder := k.reminderFor(shards, i)
 						reminder.Since, _ = known[address].(uint64)
-						stopwatches.Store(address, k.remind(address, reminder, umpire))
+						stopwatches.Store(address, k.remind(address, reminder, grantor))
 					})
 				}
 			}
@@ -64,14 +65,14 @@ func (k *Keeper) stillLeads() bool {
 func (k *Keeper) recallReminders(shards *kv.Map) {
 	ctx, cancel := context.WithTimeout(k.ctx, tellFor)
 	defer cancel()
-	recall := func(address string) (kv.Reminder, error) { return k.client.Recall(ctx, address) }
+	recall := func(address string) (manage.Reminder, error) { return k.client.Recall(ctx, address) }
 	for _, earlier := range fanout.Answers(slices.Concat(shards.Shards...), recall) {
 		k.progress.adopt(append(earlier.Others, earlier.Seen)...)
 	}
 }
 
-func (k *Keeper) reminderFor(shards *kv.Map, shard int) kv.Reminder {
-	reminder := kv.Reminder{Seen: k.progress.seen(shards.ID(shard)), Lasting: true}
+func (k *Keeper) reminderFor(shards *kv.Map, shard int) manage.Reminder {
+	reminder := manage.Reminder{Seen: k.progress.seen(shards.ID(shard)), Lasting: true}
 	logged, _ := progressKey.Get(k.leader.Log()) // logProgress reports an error.
 	reminder.Logged, reminder.Fence = logged[shards.ID(shard)].Seen, logged[shards.ID(shard)].Fence
 	present := shards.Present()
@@ -84,7 +85,7 @@ func (k *Keeper) reminderFor(shards *kv.Map, shard int) kv.Reminder {
 }
 
 // remind returns the server's kv.Stopwatch, or 0.
-func (k *Keeper) remind(address string, reminder kv.Reminder, umpire *kv.Umpire) uint64 {
+func (k *Keeper) remind(address string, reminder manage.Reminder, grantor *manage.Grantor) uint64 {
 	ctx, cancel := context.WithTimeout(k.ctx, tellFor)
 	defer cancel()
 	// A server that does not answer is reported by the healer.
@@ -99,7 +100,7 @@ func (k *Keeper) remind(address string, reminder kv.Reminder, umpire *kv.Umpire)
 		k.progress.fence(standing.Mark)
 		k.discovered.Ring()
 	}
-	_ = umpire.Answer(ctx, address, standing.Bid, reminder) // The server bids again in the next round.
+	_ = grantor.Answer(ctx, address, standing.Bid, reminder) // The server bids again in the next round.
 	k.answerDoubt(ctx, address, standing.Appeal, reminder)
 	return standing.Stopwatch
 }

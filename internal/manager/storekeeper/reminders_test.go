@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -35,7 +36,7 @@ func TestADeposedManagerVouchesForNoDisk(t *testing.T) {
 		rounds.Add(1)
 		return errors.New("another manager leads")
 	}
-	var reminder kv.Reminder
+	var reminder manage.Reminder
 	w.leadUntil("the manager has tried to remind the server", func(*Keeper) bool {
 		var err error
 		reminder, err = w.client.Recall(t.Context(), w.address)

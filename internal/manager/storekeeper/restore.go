@@ -10,6 +10,7 @@ import (
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 // A restore from a continuous backup runs in an operator's command, which may die or be suspended at any
@@ -23,7 +24,7 @@ const restoreKey = records.Key[loggedRestore]("restore")
 // loggedRestore has the latest run, and the furthest phase that any run has entered since the last generation.
 type loggedRestore struct {
 	Store uint64
-	kv.RestoreOrder
+	manage.RestoreOrder
 }
 
 const restoringFault = "a restore from a continuous backup has not ended; if `placewell restore store` has stopped, run it again with --replace"
@@ -44,12 +45,12 @@ func (k *Keeper) restore() (loggedRestore, error) {
 }
 
 // OrderRestore serves admin.OpOrderRestore.
-func (k *Keeper) OrderRestore(ctx context.Context, order kv.RestoreOrder) (none struct{}, _ error) {
-	if order.Attempt == 0 || order.Phase < kv.Fetching || order.Phase > kv.Replacing {
+func (k *Keeper) OrderRestore(ctx context.Context, order manage.RestoreOrder) (none struct{}, _ error) {
+	if order.Attempt == 0 || order.Phase < manage.Fetching || order.Phase > manage.Replacing {
 		return none, fmt.Errorf("a restore has no attempt %d with a phase %d", order.Attempt, order.Phase)
 	}
 	// This question is repeated for each server, and must not wait for a look at shards that are being emptied.
-	if logged, err := k.restore(); err != nil || order.Phase == kv.Replacing && logged.Phase == order.Phase && logged.Attempt == order.Attempt {
+	if logged, err := k.restore(); err != nil || order.Phase == manage.Replacing && logged.Phase == order.Phase && logged.Attempt == order.Attempt {
 		return none, err
 	}
 	k.Editing.Lock()
@@ -65,23 +66,23 @@ func (k *Keeper) OrderRestore(ctx context.Context, order kv.RestoreOrder) (none 
 	if err != nil {
 		return none, err
 	}
-	if order.Phase != kv.Fetching && order.Attempt != logged.Attempt {
-		return none, kv.ErrRestoreDisplaced
+	if order.Phase != manage.Fetching && order.Attempt != logged.Attempt {
+		return none, manage.ErrRestoreDisplaced
 	}
 	if !order.Fits(topology) {
 		return none, errShardsChanging
 	}
 	k.restoreSeen = time.Now()
-	next := kv.RestoreOrder{Attempt: order.Attempt, Phase: max(order.Phase, logged.Phase), History: order.History, Rival: order.Rival}
+	next := manage.RestoreOrder{Attempt: order.Attempt, Phase: max(order.Phase, logged.Phase), History: order.History, Rival: order.Rival}
 	if err := k.leader.Commit(restoreKey.Set(loggedRestore{topology.Map.Store(), next})); err != nil {
 		return none, err
 	}
-	if order.Phase == kv.Stopping {
+	if order.Phase == manage.Stopping {
 		k.vouch(topology) // A shard takes no command while it waits, and its rows are about to be replaced.
 	}
 	for i, in := range topology.Shards {
 		// An earlier run that has had its generation could still open the shards that it holds.
-		if !in.Stopped && (in.HoldsInstant() || in.Answered() && order.Phase == kv.Stopping) {
+		if !in.Stopped && (in.HoldsInstant() || in.Answered() && order.Phase == manage.Stopping) {
 			if err := k.client.Stop(ctx, i); err != nil {
 				return none, err
 			}
@@ -91,7 +92,7 @@ func (k *Keeper) OrderRestore(ctx context.Context, order kv.RestoreOrder) (none 
 }
 
 // checkRestore refuses a generation that may neither finish nor cancel the restore that is under way. The caller holds k.Editing.
-func (k *Keeper) checkRestore(topology *kv.Topology, asked admin.Generation) error {
+func (k *Keeper) checkRestore(topology *manage.Topology, asked admin.Generation) error {
 	logged, err := k.restore()
 	if err != nil {
 		return err
@@ -122,12 +123,12 @@ func (k *Keeper) endRestore(asked admin.Generation) error {
 }
 
 // checkFinish fails unless the attempt holds every shard, and no later one has taken over.
-func (r loggedRestore) checkFinish(topology *kv.Topology, attempt uint64) error {
+func (r loggedRestore) checkFinish(topology *manage.Topology, attempt uint64) error {
 	for _, i := range topology.Map.Present() {
 		in := topology.Shards[i]
 		displaced := in.HoldsInstant() && r.Attempt != 0 && r.Attempt != attempt
 		if !in.Held || in.Restore.Attempt != attempt || displaced {
-			return fmt.Errorf("%s: %w", topology.Name(i), kv.ErrRestoreDisplaced)
+			return fmt.Errorf("%s: %w", topology.Name(i), manage.ErrRestoreDisplaced)
 		}
 	}
 	return nil
@@ -135,10 +136,10 @@ func (r loggedRestore) checkFinish(topology *kv.Topology, attempt uint64) error 
 
 // checkCancel fails if a shard that would serve may yet be emptied, or shows another instant than the rest.
 // The shards' own marks decide the latter, since the log may be older than the restore.
-func (r loggedRestore) checkCancel(topology *kv.Topology) error {
+func (r loggedRestore) checkCancel(topology *manage.Topology) error {
 	shards := topology.Shards
 	// If a shard serves, the log is from a backup that was taken during a restore which has since ended.
-	replacing := r.Phase == kv.Replacing && !slices.ContainsFunc(shards, kv.Inspection.Serves)
+	replacing := r.Phase == manage.Replacing && !slices.ContainsFunc(shards, kv.Inspection.Serves)
 	restored := slices.IndexFunc(shards, kv.Inspection.HoldsInstant)
 	for _, in := range shards {
 		if in.Answered() && (replacing || restored >= 0 && in.Restore.Attempt != shards[restored].Restore.Attempt) {
@@ -152,7 +153,7 @@ func (r loggedRestore) checkCancel(topology *kv.Topology) error {
 const abandonedAfter = 30 * time.Second
 
 // forgetAbandonedRestore keeps a later fault from being blamed on a restore that stopped no shard.
-func (k *Keeper) forgetAbandonedRestore(topology *kv.Topology) error {
+func (k *Keeper) forgetAbandonedRestore(topology *manage.Topology) error {
 	if !k.restoring() || !allServe(topology) {
 		return nil
 	}
@@ -162,15 +163,17 @@ func (k *Keeper) forgetAbandonedRestore(topology *kv.Topology) error {
 	if err != nil || time.Since(k.restoreSeen) < abandonedAfter {
 		return err
 	}
-	logged.Phase = kv.Fetching
+	logged.Phase = manage.Fetching
 	return k.leader.Commit(restoreKey.Set(logged))
 }
 
 // allServe reports false from the first shard that a restore stops until the next generation.
-func allServe(topology *kv.Topology) bool { return topology.Fault() == "" && topology.Silence() == "" }
+func allServe(topology *manage.Topology) bool {
+	return topology.Fault() == "" && topology.Silence() == ""
+}
 
 // restoring reports whether a restore may have stopped or emptied shards, which cannot say why they are empty.
 func (k *Keeper) restoring() bool {
 	logged, _ := k.restore() // It only chooses the advice.
-	return logged.Phase >= kv.Stopping
+	return logged.Phase >= manage.Stopping
 }

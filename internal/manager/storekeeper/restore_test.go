@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 // The managers may have been restored from before the store's restore began.
@@ -20,7 +21,7 @@ func TestTheShardsOwnMarksKeepAResetFromServingTwoInstants(t *testing.T) {
 		"has been opened":                 {kv.Inspection{Settings: settings, Restore: mark}, false},
 		"is empty":                        {kv.Inspection{Empty: true}, false},
 	} {
-		err := loggedRestore{}.checkCancel(&kv.Topology{Shards: []kv.Inspection{replaced, c.other}})
+		err := loggedRestore{}.checkCancel(&manage.Topology{Shards: []kv.Inspection{replaced, c.other}})
 		if (err != nil) != c.refused {
 			t.Errorf("with a second shard that %s, a reset gave %v", name, err)
 		}

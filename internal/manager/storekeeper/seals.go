@@ -14,6 +14,7 @@ import (
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/manager/rollout"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 // The records are the authority on which schemas the store holds, and the log's
@@ -57,7 +58,7 @@ func sealOf(in kv.Inspection) seal {
 
 // disputed names the tables of which some shard's seal contradicts the log, or which may have forms that neither knows. With
 // all, a shard has no seal, so any table may be affected.
-func disputed(topology *kv.Topology, state *rollout.State) (tables []string, all bool) {
+func disputed(topology *manage.Topology, state *rollout.State) (tables []string, all bool) {
 	promised := state.Data.Promised()
 	for i, in := range topology.Shards {
 		// A shard that is being added has only what the others vouch for.
@@ -71,7 +72,7 @@ func disputed(topology *kv.Topology, state *rollout.State) (tables []string, all
 	return tables, all
 }
 
-func inDispute(topology *kv.Topology, state *rollout.State) bool {
+func inDispute(topology *manage.Topology, state *rollout.State) bool {
 	tables, all := disputed(topology, state)
 	return all || len(tables) > 0
 }
@@ -104,9 +105,9 @@ func sealing(state *rollout.State) func(seal) seal {
 
 // sealNewest gives an empty shard that is being added the seal of those that will fill it, so that no table needs
 // to be read. It comes before any record, so a shard that goes back to before its seal has lost them all.
-func (k *Keeper) sealNewest(ctx context.Context, topology *kv.Topology) error {
+func (k *Keeper) sealNewest(ctx context.Context, topology *manage.Topology) error {
 	newest, state := len(topology.Shards)-1, k.leader.Rollouts()
-	givers := &kv.Topology{Map: topology.Map, Shards: topology.Shards[:newest]}
+	givers := &manage.Topology{Map: topology.Map, Shards: topology.Shards[:newest]}
 	unsealed := func(in kv.Inspection) bool { return !sealOf(in).Known && !in.Removed }
 	if newest == 0 || !topology.Shards[newest].Empty || slices.ContainsFunc(givers.Shards, unsealed) || inDispute(givers, state) {
 		return nil
@@ -118,14 +119,14 @@ func (k *Keeper) sealNewest(ctx context.Context, topology *kv.Topology) error {
 	if err := k.client.SetUpNewest(ctx, topology.Map); err != nil {
 		return err
 	}
-	if err := k.client.Reseal(ctx, newest, nil, sealed); !errors.Is(err, kv.ErrSealBroken) {
+	if err := k.client.Reseal(ctx, newest, nil, sealed); !errors.Is(err, manage.ErrSealBroken) {
 		return err
 	}
 	return nil // A change of schema has sealed it meanwhile.
 }
 
 // unsealable says why not every shard's seal can be changed, or returns "".
-func unsealable(topology *kv.Topology) string {
+func unsealable(topology *manage.Topology) string {
 	if slices.ContainsFunc(topology.Shards, func(in kv.Inspection) bool { return !in.Answered() && !in.Removed }) {
 		return cmp.Or(topology.Fault(), topology.Silence(), "a shard is being set up")
 	}
@@ -171,7 +172,7 @@ func relies(state *rollout.State, tables []schema.Table) bool {
 
 // reliesOnDisputed reports whether a build's safety rests on the claim about a table that is in
 // dispute. The survey of any other table, as after each sweep, must not hold up a rollback.
-func reliesOnDisputed(topology *kv.Topology, state *rollout.State, tables []schema.Table) bool {
+func reliesOnDisputed(topology *manage.Topology, state *rollout.State, tables []schema.Table) bool {
 	names, all := disputed(topology, state)
 	return all || slices.ContainsFunc(tables, func(t schema.Table) bool {
 		return slices.Contains(names, t.Name) && relies(state, []schema.Table{t})
@@ -249,7 +250,7 @@ func (k *Keeper) audit(ctx context.Context) error {
 	}
 	shards, mark := slices.Clone(topology.Shards), rand.Uint64()
 	err = k.reseal(ctx, shards, func(old seal) seal { old.Survey = mark; return old })
-	if errors.Is(err, kv.ErrSealBroken) {
+	if errors.Is(err, manage.ErrSealBroken) {
 		return nil // Histories were copied just then, and the next look begins again.
 	}
 	if err != nil {
@@ -286,7 +287,7 @@ func (k *Keeper) audit(ctx context.Context) error {
 }
 
 // survey returns the sets of forms that the records of the disputed tables have.
-func (k *Keeper) survey(ctx context.Context, topology *kv.Topology, state *rollout.State) (schema.Holdings, error) {
+func (k *Keeper) survey(ctx context.Context, topology *manage.Topology, state *rollout.State) (schema.Holdings, error) {
 	tables, all := disputed(topology, state)
 	if all {
 		spaces, err := k.client.Spaces(ctx)
@@ -311,7 +312,7 @@ func (k *Keeper) survey(ctx context.Context, topology *kv.Topology, state *rollo
 }
 
 // labelsOf gathers every form that has a name, since records carry only numbers.
-func labelsOf(topology *kv.Topology, state *rollout.State) schema.Holdings {
+func labelsOf(topology *manage.Topology, state *rollout.State) schema.Holdings {
 	labels := schema.Holdings{}
 	for _, build := range state.Builds() {
 		for _, t := range build.Tables {

@@ -9,9 +9,10 @@ import (
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/manager/rollout"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
-func tablesInDispute(topology *kv.Topology, state *rollout.State) []string {
+func tablesInDispute(topology *manage.Topology, state *rollout.State) []string {
 	tables, _ := disputed(topology, state)
 	return tables
 }
@@ -31,7 +32,7 @@ func TestOnlyADisputeAboutItsOwnChangesHoldsUpABuild(t *testing.T) {
 		t.Fatal(err)
 	}
 	shards := new(kv.Map)
-	topology := &kv.Topology{Map: shards, Shards: []kv.Inspection{{Settings: kv.Settings{Map: shards}, Seal: sealed}}}
+	topology := &manage.Topology{Map: shards, Shards: []kv.Inspection{{Settings: kv.Settings{Map: shards}, Seal: sealed}}}
 	if reliesOnDisputed(topology, state, tables(both, older)) {
 		t.Error("the rollback of another table's change waits")
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 // Rearrange answers admin.OpRearrange.
@@ -44,7 +45,7 @@ func (k *Keeper) Rearrange(ctx context.Context, change admin.Rearrangement) (*kv
 }
 
 // awaited returns nothing if a change of the layout may begin. If it has begun, it returns the map, which is Moving until the end.
-func awaited(topology *kv.Topology, begun bool) (*kv.Map, error) {
+func awaited(topology *manage.Topology, begun bool) (*kv.Map, error) {
 	unsettled := func(in kv.Inspection) bool { return !in.Settings.Settled && !in.Removed }
 	switch {
 	case begun && topology.Stopped() != nil && topology.Outdated() == "":

@@ -32,6 +32,7 @@ import (
 	"github.com/placewell/placewell/internal/manager/rollout"
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -70,16 +71,18 @@ type Leader struct {
 	CheckNewShard func(ctx context.Context, servers []string) error
 	// UnfitToLead returns the servers that should lead no shard.
 	UnfitToLead func() map[string]bool
+	// HoldLeads is as in manager.Config.
+	HoldLeads bool
 }
 
 // A Keeper keeps the shard map for one leader's term, and makes the shards match it and the version floor.
 type Keeper struct {
 	leader Leader
 	ctx    context.Context // ends with the term
-	client *kv.Client
+	client *manage.Client
 	shards atomic.Pointer[kv.Map]
 	// topology is what the shards last said, and discovered rings with each new one.
-	topology   atomic.Pointer[kv.Topology]
+	topology   atomic.Pointer[manage.Topology]
 	discovered sleep.Bell
 	// silentSince is when the shards stopped all answering, or nil.
 	silentSince atomic.Pointer[time.Time]
@@ -113,7 +116,7 @@ func New(ctx context.Context, leader Leader, shards *kv.Map) *Keeper {
 		leader.End(err)
 	}
 	k.shards.Store(shards)
-	k.client = kv.NewClient(leader.Dialer, rand.Uint64())
+	k.client = manage.NewClient(leader.Dialer, rand.Uint64())
 	k.client.SetMap(shards)
 	return k
 }
@@ -145,7 +148,9 @@ func (k *Keeper) Run() {
 	jobs.Go(func() { k.persist("logging how far the shards have come", &k.discovered, k.logProgress) })
 	jobs.Go(func() { k.persist("following silent shards", new(sleep.Bell), k.followSilentShards) })
 	jobs.Go(k.remindServers)
-	jobs.Go(k.balanceLeads)
+	if !k.leader.HoldLeads {
+		jobs.Go(k.balanceLeads)
+	}
 	jobs.Go(k.expire)
 	jobs.Go(k.watchTasks)
 	jobs.Wait()

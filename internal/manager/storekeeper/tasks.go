@@ -25,23 +25,24 @@ const (
 // watchTasks counts the stored tasks of each kind that has ever been deployed, while this manager leads.
 // The last counts stay while a shard does not answer, which is reported by itself.
 func (k *Keeper) watchTasks() {
+	var surveyor queue.Surveyor
 	for ctx, rest := k.ctx, time.Duration(0); sleep.For(ctx, countTasksEvery+min(rest, longestCountRest)); {
 		began := time.Now()
-		if backlogs, err := k.countTasks(ctx); err == nil {
+		if backlogs, err := k.countTasks(ctx, &surveyor); err == nil {
 			k.tasks.Store(backlogs)
 		}
 		rest = countRest * time.Since(began)
 	}
 }
 
-func (k *Keeper) countTasks(ctx context.Context) (backlogs []queue.Backlog, _ error) {
+func (k *Keeper) countTasks(ctx context.Context, surveyor *queue.Surveyor) (backlogs []queue.Backlog, _ error) {
 	state := k.leader.Rollouts()
 	for _, space := range slices.Sorted(maps.Keys(state.Data.Held)) {
 		kind, ok := queue.KindOf(space)
 		if !ok {
 			continue
 		}
-		b, err := queue.Survey(ctx, k.client, kind, time.Now())
+		b, err := surveyor.Survey(ctx, k.client, kind, time.Now())
 		if err != nil {
 			return nil, err
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 // The managers can settle a kv.Doubt only because their mark is recent, and because most of a shard's disks keep what they have synced.
@@ -25,7 +26,7 @@ func unrecordedDatabase(in kv.Inspection) uint64 {
 }
 
 // unvouched lists the shards that serve nothing until the operator has spoken for their rows.
-func (k *Keeper) unvouched(topology *kv.Topology) (shards []int) {
+func (k *Keeper) unvouched(topology *manage.Topology) (shards []int) {
 	for i, in := range topology.Shards {
 		if in.Doubtful && k.needsWord(topology.Map.ID(i), unrecordedDatabase(in)) {
 			shards = append(shards, i)
@@ -36,7 +37,7 @@ func (k *Keeper) unvouched(topology *kv.Topology) (shards []int) {
 
 // awaitedWord names the shards that wait for the operator, and the commands that end the wait, or returns "".
 // It names an unrecorded standby whenever there is one, since one command vouches for them all.
-func (k *Keeper) awaitedWord(topology *kv.Topology) string {
+func (k *Keeper) awaitedWord(topology *manage.Topology) string {
 	const otherwise = "to go on without writes that may be lost, run `placewell shard resume --accept-data-loss`"
 	var restarted, promoted []string
 	for _, i := range k.unvouched(topology) {
@@ -59,7 +60,7 @@ func (k *Keeper) awaitedWord(topology *kv.Topology) string {
 
 // vouch takes the operator's word for the shards that wait for it now, and reports whether there were any.
 // It does not cover a shard that is down, since nobody has seen the disks with which that will return.
-func (k *Keeper) vouch(topology *kv.Topology) bool {
+func (k *Keeper) vouch(topology *manage.Topology) bool {
 	shards := k.unvouched(topology)
 	for _, i := range shards {
 		k.progress.refresh(topology.Map.ID(i))

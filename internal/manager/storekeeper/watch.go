@@ -10,6 +10,7 @@ import (
 	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 // The managers and the shards keep separate logs, and either may go back in time
@@ -28,22 +29,22 @@ const (
 
 // Discover asks the shards now, and logs their map if it is later. The topology has no Map
 // if the cluster has no store.
-func (k *Keeper) Discover(ctx context.Context) (*kv.Topology, error) {
+func (k *Keeper) Discover(ctx context.Context) (*manage.Topology, error) {
 	k.Editing.Lock()
 	defer k.Editing.Unlock()
 	return k.rediscover(ctx)
 }
 
 // rediscover is Discover for a caller that holds k.Editing.
-func (k *Keeper) rediscover(ctx context.Context) (*kv.Topology, error) {
+func (k *Keeper) rediscover(ctx context.Context) (*manage.Topology, error) {
 	return k.discoverFrom(ctx, k.bestKnown(ctx))
 }
 
 // discoverFrom is Discover from a given map. The caller holds k.Editing.
-func (k *Keeper) discoverFrom(ctx context.Context, known *kv.Map) (*kv.Topology, error) {
-	var topology kv.Topology
+func (k *Keeper) discoverFrom(ctx context.Context, known *kv.Map) (*manage.Topology, error) {
+	var topology manage.Topology
 	if known != nil {
-		topology = kv.DiscoverTopology(known, k.client.Inspector(ctx))
+		topology = manage.DiscoverTopology(known, k.client.Inspector(ctx))
 	}
 	if err := ctx.Err(); err != nil {
 		return nil, err
@@ -68,7 +69,7 @@ func (k *Keeper) discoverFrom(ctx context.Context, known *kv.Map) (*kv.Topology,
 }
 
 // latest returns the last topology, or nil if the map has changed since it was discovered.
-func (k *Keeper) latest() *kv.Topology {
+func (k *Keeper) latest() *manage.Topology {
 	if topology := k.topology.Load(); topology != nil && topology.Map == k.shards.Load() {
 		return topology
 	}

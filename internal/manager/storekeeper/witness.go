@@ -7,6 +7,7 @@ import (
 
 	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 // A shard leads the managers only to the shards that it knows of. If it has gone back in time
@@ -62,7 +63,7 @@ func (k *Keeper) bestKnown(ctx context.Context) *kv.Map {
 		return later
 	}
 	// With no map, the operator has either given a store up, or founded the managers again.
-	left := kv.DiscoverTopology(later, k.client.Inspector(ctx))
+	left := manage.DiscoverTopology(later, k.client.Inspector(ctx))
 	if !slices.ContainsFunc(left.Shards, kv.Inspection.Answered) {
 		return nil
 	}
@@ -94,9 +95,9 @@ func (k *Keeper) credible(ctx context.Context, known *kv.Map) *kv.Map {
 		return nil
 	}
 	inspect := k.client.Inspector(ctx)
-	var own kv.Topology
+	var own manage.Topology
 	if known != nil {
-		own = kv.DiscoverTopology(known, inspect)
+		own = manage.DiscoverTopology(known, inspect)
 	}
 	if own.Silence() != "" {
 		k.postponed.Store(remembered)
@@ -107,7 +108,7 @@ func (k *Keeper) credible(ctx context.Context, known *kv.Map) *kv.Map {
 	}
 	restored := slices.ContainsFunc(own.Shards, func(in kv.Inspection) bool { return in.Held || in.Restore.Attempt != 0 })
 	forgotten := func(in kv.Inspection) bool { return in.Settings.Map.Outgrows(known) }
-	if !restored && slices.ContainsFunc(kv.DiscoverTopology(remembered, inspect).Shards, forgotten) {
+	if !restored && slices.ContainsFunc(manage.DiscoverTopology(remembered, inspect).Shards, forgotten) {
 		return remembered
 	}
 	k.doubted.Store(remembered)

@@ -15,6 +15,8 @@ const (
 	unfitTicks  = 40 // after a stall or a resignation, a replica avoids leading for this long
 	yieldTicks  = 6  // how long proposals are held for a successor to catch up
 	recentTicks = 3 * heartbeatTicks
+	// A hand-over to a chosen seat may hold them longer. A starved leader most needs one, and takes that long to commit what it has.
+	handOverTicks = 24
 	// nearEntries is how far behind a follower may be, for a hand-over to it to be short.
 	nearEntries = 64
 )
@@ -95,7 +97,7 @@ func (c *Core) HandOver(address string) error {
 	case c.yieldedLately():
 		return outcome.Refused("another hand-over has just been tried")
 	}
-	e.yieldUntil, e.heir = c.now+yieldTicks, seat
+	e.yieldUntil, e.heir = c.now+handOverTicks, seat
 	c.SendDeferred()
 	c.settle()
 	return nil

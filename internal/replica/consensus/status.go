@@ -113,7 +113,7 @@ func (c *Core) waiting() string {
 	case c.forked:
 		return forkedLog
 	case c.addresses == nil:
-		return "empty: waiting for a copy of the state"
+		return AwaitsCopy
 	case c.node == nil || !c.holds(c.seat, c.config.Address):
 		return fmt.Sprintf("its log does not list %s as a member", c.config.Address)
 	case c.leaderless():
@@ -127,6 +127,12 @@ func (c *Core) waiting() string {
 }
 
 const restarted = "restarted: catching up before it counts"
+
+// If most members have lost their disks, the others are Waiting for LostMajority, and those members for AwaitsCopy.
+const (
+	LostMajority = "most members lost their disks, and perhaps commits: recover without them to go on from what is left"
+	AwaitsCopy   = "empty: waiting for a copy of the state"
+)
 
 // DiskStalled is what a replica is Waiting for if its disk does not answer.
 const DiskStalled = "its disk has stalled"
@@ -160,7 +166,7 @@ func (c *Core) whyLeaderless() string {
 		}
 		return "no trusted majority: waiting for " + strings.Join(silent, ", ") + " (if dead for good, " + remedy + ")"
 	case emptyMajority:
-		return "most members lost their disks, and perhaps commits: recover without them to go on from what is left"
+		return LostMajority
 	case liveToken:
 		return c.whyExpiryIsAwaited()
 	default:

@@ -19,7 +19,7 @@ type Engine interface {
 	Describe(ctx context.Context) (kv.Description, error)
 	// Found sets up a new shard of the given servers. It does nothing to an existing one.
 	Found(ctx context.Context, servers []string) error
-	// Await returns once this server can run transactions.
+	// Await returns once this server seems able to run transactions.
 	Await(ctx context.Context) (kv.Description, error)
 	// View runs read on a durable state that holds every transaction committed
 	// before the call. What it read counts only if View returns nil.

@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// maxPause is the longest wait between two attempts.
-const maxPause = 100 * time.Millisecond
+// RetryPause is the longest wait between two attempts.
+const RetryPause = 100 * time.Millisecond
 
 // attempts paces the tries of one operation, and ends them.
 type attempts struct {
@@ -23,7 +23,7 @@ type attempts struct {
 // pause waits a little longer each time, and not at all the first.
 func (a *attempts) pause(cause error) error {
 	delay := a.delay
-	a.delay = min(2*delay+2*time.Millisecond, maxPause)
+	a.delay = min(2*delay+2*time.Millisecond, RetryPause)
 	_, err := a.wait(nil, delay, cause)
 	return err
 }

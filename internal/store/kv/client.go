@@ -24,7 +24,8 @@ const RetryTimeout = 10 * time.Second
 const maxListings = maxUnderWay / 16
 
 var (
-	errNoShards = errors.New("the cluster has no store shard yet")
+	// ErrNoShards is the cause of every failure until the client has a map.
+	ErrNoShards = errors.New("the cluster has no store shard yet")
 	errMoving   = errors.New("the key is moving between shards, or its shard awaits the managers after a loss")
 )
 

@@ -81,6 +81,28 @@ func locksOn(ctx context.Context, s Store, key Key) ([]Lock, error) {
 	return readLocks(new(field.Read(answer.Value))), nil
 }
 
+// ReadPast reads a record without waiting for its lock. It returns ErrBlocked unless that is of a transaction which is still pending.
+func ReadPast(ctx context.Context, s Store, key Key) (Record, error) {
+	held, err := locksOn(ctx, s, key)
+	if err != nil {
+		return Record{}, err
+	}
+	record, err := Peek(ctx, s, key)
+	// A transaction that is pending now has had its lock all the while, and the record has been as it was read.
+	if err = cmp.Or(err, Ask(ctx, s, held)); err == nil && slices.ContainsFunc(held, func(l Lock) bool { return l.Fate != Open }) {
+		err = ErrBlocked
+	}
+	return record, err
+}
+
+// EndWait deletes the note that the transaction of r waits for its key, once r has waited so long and has its answer.
+// Otherwise the wait could later seem to close a cycle. A transaction that now has a record's lock cannot be waiting for it.
+func (r *Request) EndWait(ctx context.Context, s Store, waited time.Duration) {
+	if r.Txn().ID != 0 && waited >= WoundAfter && r.Step.Kind != StepLock && MayDefer(s) {
+		_ = Ask(ctx, s, []Lock{{Txn: r.Txn(), Key: r.Key, Served: true}}) // The note ends with its transaction anyway.
+	}
+}
+
 // awaitedBy returns the key for which t has last waited long, if it has.
 func awaitedBy(ctx context.Context, s Store, t Txn) []Key {
 	row, err := Peek(ctx, s, t.Key())

@@ -62,7 +62,7 @@ func (c *Client) Dismiss(ctx context.Context, holder uint64) error {
 	for {
 		r := c.routes.Load()
 		if len(r.links) == 0 {
-			return outcome.Refused("store: %w", errNoShards)
+			return outcome.Refused("store: %w", ErrNoShards)
 		}
 		var group errgroup.Group
 		for _, l := range r.present {

@@ -236,7 +236,7 @@ func ShareAShard(s Store, writes []Rider) bool {
 }
 
 // ApplyAtOnce makes the deferred writes of a transaction that has not begun, if one shard can make them all without
-// waiting, and reports whether it did. They need no locks and no decision then.
+// waiting, and reports whether it did. They need no locks and no decision then, and may depend on revisions.
 func ApplyAtOnce(ctx context.Context, s Store, by Writer, deferred []Rider) (applied bool, _ error) {
 	_, applied, err := won(s.Step(ctx, by.write(deferred[0].Key), Step{Kind: StepApply, Riders: deferred}))
 	return applied, err
@@ -262,7 +262,8 @@ func (s *Step) validateDeferred() error {
 		if r.Kind == StepCheck && s.Kind == StepFinish && s.Number == 0 {
 			continue
 		}
-		if !r.Deferrable() || slices.ContainsFunc(s.Riders[:i], func(other Rider) bool { return other.Key == r.Key }) {
+		possible := r.Deferrable() || r.Kind == StepSwap && s.Txn.ID == 0
+		if !possible || slices.ContainsFunc(s.Riders[:i], func(other Rider) bool { return other.Key == r.Key }) {
 			return fmt.Errorf("%w: deferred writes are to different keys, and depend on no revision or have an amount above 0", ErrInvalid)
 		}
 	}

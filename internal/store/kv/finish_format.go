@@ -20,3 +20,6 @@ func (c *Client) MayDefer() bool {
 	}
 	return all && len(links) > 0
 }
+
+// FencingFormat is the first format of rows in which a shard can refuse a version above its floor.
+const FencingFormat = 4

@@ -106,7 +106,7 @@ func readChange(in *field.Reader) Change {
 func (c *Client) Follow(ctx context.Context, shard int, tables []Following) ([]Followed, error) {
 	links := c.routes.Load().links
 	if shard >= len(links) {
-		return nil, outcome.Refused("store: %w", errNoShards)
+		return nil, outcome.Refused("store: %w", ErrNoShards)
 	}
 	replies, err := repeat(ctx, links[shard], OpFollow, tables)
 	valid := len(replies) == len(tables)

@@ -45,9 +45,9 @@ type Holder struct {
 	Members []string
 }
 
-// check returns nil if the holder is the given shard, whose map lists the given servers. Empty rows have no ID yet.
+// Check returns nil if the holder is the given shard, whose map lists the given servers. Empty rows have no ID yet.
 // An empty group stands for the shard if most of its members are listed, which cannot be true of two groups.
-func (h Holder) check(want ShardID, listed []string) error {
+func (h Holder) Check(want ShardID, listed []string) error {
 	strangers := slices.DeleteFunc(slices.Clone(h.Members), func(member string) bool { return slices.Contains(listed, member) })
 	switch {
 	case h.Shard != Unnamed && h.Shard != want:
@@ -58,14 +58,19 @@ func (h Holder) check(want ShardID, listed []string) error {
 	return nil
 }
 
-func (in Inspection) holder() Holder { return Holder{in.Settings.ID(), in.Members} }
-
 // verify returns nil if p leads to the link's shard. Otherwise it closes the connection,
 // so that the next one looks the server's name up again.
 func (s *search) verify(p *path) error {
-	err := p.description.Holder.check(s.id, s.listed)
+	err := p.description.Holder.Check(s.id, s.listed)
 	if err != nil {
 		p.conn.Close()
 	}
 	return err
+}
+
+// Predates reports whether a shard's rows are from before a move that has ended in m. Such a shard would
+// serve keys whose records are on another by now. Every shard hears of a layout before its move ends.
+func (s Settings) Predates(m *Map) bool {
+	missed := m.Layout() - s.Map.Layout()
+	return missed > 1 || missed == 1 && (!m.Moving || !s.Settled)
 }

@@ -47,7 +47,7 @@ func TestALinkUsesNoServerOfAnotherShard(t *testing.T) {
 			client := NewClient(&rpc.Dialer{Credential: credential}, rand.Uint64())
 			defer client.Close()
 			client.SetMap(&Map{Epoch: 1, Shards: [][]string{{wrong, right}}})
-			must.Pass(t, client.RaiseFloor(t.Context(), 7))
+			must.Have(CallShard(t.Context(), client, 0, OpConfigure, Settings{Floor: 7}))(t)
 			if wrongFloor.Load() != 0 || rightFloor.Load() != 7 {
 				t.Errorf("the shard's floor is %d, and the stranger's is %d", rightFloor.Load(), wrongFloor.Load())
 			}

@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// ReceiptTimeout is how long a client waits for the receipt of a posted write.
+	// ReceiptTimeout is the least that a client waits for the receipt of a posted write.
 	ReceiptTimeout = 100 * time.Millisecond
 	// earlyReceipts is how many receipts that nobody awaits must follow one before it is forgotten.
-	earlyReceipts = 512
+	earlyReceipts = 4096
 )
 
 // An Inbox holds the receipts of posted writes. A receipt may overtake the message that tells of its write.
@@ -80,8 +80,8 @@ func (in *Inbox) Forget(tag uint64) (waiting bool) {
 	return waiting
 }
 
-// Await returns what a Recipient would be given, or 0 if ReceiptTimeout passes first.
-func (in *Inbox) Await(tag uint64) (revision uint64) {
+// Await returns what a Recipient would be given, unless ReceiptTimeout passes first.
+func (in *Inbox) Await(tag uint64) (revision uint64, came bool) {
 	w := in.waits.Get().(*receiptWait)
 	defer in.waits.Put(w)
 	*w = receiptWait{inbox: in, tag: tag, done: w.done}
@@ -89,13 +89,14 @@ func (in *Inbox) Await(tag uint64) (revision uint64) {
 	in.overdue.Add(&w.timeout, time.Now(), w)
 	<-w.done
 	in.overdue.Remove(&w.timeout)
-	return w.revision
+	return w.revision, w.came
 }
 
 // receiptWait is one call of Await. Whoever takes it out of Inbox.waiting signals done.
 type receiptWait struct {
 	inbox         *Inbox
 	tag, revision uint64
+	came          bool
 	timeout       lifetime.SlowEntry
 	done          chan struct{}
 }
@@ -103,7 +104,7 @@ type receiptWait struct {
 func newReceiptWait() any { return &receiptWait{done: make(chan struct{}, 1)} }
 
 func (w *receiptWait) Receive(revision uint64) {
-	w.revision = revision
+	w.revision, w.came = revision, true
 	w.done <- struct{}{}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"strings"
 
 	"github.com/placewell/placewell/internal/base/field"
@@ -59,21 +60,55 @@ func (k Key) SplitEntry() (group, position string) {
 	return k.Name[:size], k.Name[size:]
 }
 
-// Indexed returns the key of the record whose entry k is.
+// Indexed returns the key of the record whose entry k is. It has no name if k is no entry.
 func (k Key) Indexed() Key {
-	end := len(k.Name) - 2
-	escaped := k.Name[end-int(binary.BigEndian.Uint16([]byte(k.Name[end:]))) : end-2]
-	return Key{strings.TrimPrefix(k.Space, indexPrefix), strings.ReplaceAll(escaped, "\x00\xff", "\x00")}
+	record, end := Key{Space: strings.TrimPrefix(k.Space, indexPrefix)}, len(k.Name)-2
+	if end < 0 {
+		return record
+	}
+	if size := int(binary.BigEndian.Uint16([]byte(k.Name[end:]))); 2 <= size && size <= end {
+		record.Name = strings.ReplaceAll(k.Name[end-size:end-2], "\x00\xff", "\x00")
+	}
+	return record
 }
 
-// Range returns the first entries of a group that are not below from, as they were at one moment. It does not wait. An entry
-// that a transaction has locked is among them whatever becomes of it, with the Mark 0. Any other has its revision.
+// A Ranged is an entry that Range has found. One that a transaction has locked has the Mark 0, and any other its revision.
+type Ranged struct {
+	Read
+	// Record is what a Get would have returned at the same moment, if HasRecord is set.
+	Record    Record
+	HasRecord bool
+	// RecordLocked says that the shard has left the record out because a transaction has locked it.
+	RecordLocked bool
+}
+
+// RangeHasRecords is the Revision of an answer to StepRange whose entries are encoded by Ranged.Append. A server
+// of release.Previous sends only the name and the mark of each, and so does any other if the request's If is 0.
+const RangeHasRecords = 1
+
+// Append appends the encoding of r.
+func (r *Ranged) Append(buf []byte, withRecords bool) []byte {
+	buf = field.AppendUints(field.AppendBytes(buf, r.Key.Name), r.Mark)
+	if withRecords {
+		buf = r.Record.append(field.AppendUints(buf, field.Flags(r.HasRecord, r.RecordLocked)))
+	}
+	return buf
+}
+
+// Range returns the first entries of a group that are not below from, as they were at one moment. It does not wait, and an entry
+// that a transaction has locked is among them whatever becomes of it. The shard may add the records of the first so many.
 //
 // A version below the floor is refused, since nobody tells it any more when its index goes out of date.
-func Range(ctx context.Context, s Store, version uint64, from Key, limit int) (entries []Read, _ error) {
-	answer, err := s.Step(ctx, Write{Key: from, Version: version}, Step{Kind: StepRange, Number: uint64(limit)})
+func Range(ctx context.Context, s Store, version uint64, from Key, limit, records int) ([]Ranged, error) {
+	answer, err := s.Step(ctx, Write{Key: from, Version: version, If: uint64(records)}, Step{Kind: StepRange, Number: uint64(limit)})
+	var entries []Ranged
 	for in := field.Read(answer.Value); in.More(); {
-		entries = append(entries, Read{Key{from.Space, string(in.Bytes())}, in.Uint()})
+		entry := Ranged{Read: Read{Key{from.Space, string(in.Bytes())}, in.Uint()}}
+		if answer.Revision == RangeHasRecords {
+			in.Flags(&entry.HasRecord, &entry.RecordLocked)
+			entry.Record = readRecord(&in)
+		}
+		entries = append(slices.Grow(entries, limit-min(limit, len(entries))), entry)
 	}
 	return entries, err
 }

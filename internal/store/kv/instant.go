@@ -1,21 +1,16 @@
 package kv
 
 import (
-	"context"
 	"sync/atomic"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/field"
-	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 // An Instant orders the commits of all shards. It is a hybrid logical clock, in microseconds since 1970.
 // A commit's instant is above that of every commit that it may depend on, so the commits up
 // to any one instant are a state in which the store could have crashed. Rows of a format below 3 have none.
 type Instant uint64
-
-// OpWallClock asks a server for the time on its host.
-const OpWallClock = rpc.Op[struct{}, Instant](70)
 
 // InstantOf returns the instant of a date.
 func InstantOf(date time.Time) Instant { return Instant(max(date.UnixMicro(), 0)) }
@@ -45,11 +40,6 @@ func (c *Client) instantFor(p *path) Instant {
 		return 0
 	}
 	return max(c.Instant(), 1)
-}
-
-// WallClock asks a server for the time on its host.
-func (c *Client) WallClock(ctx context.Context, address string) (Instant, error) {
-	return callServer(ctx, c, address, OpWallClock)
 }
 
 // These bits of an answer's status and of a receipt's sequence say that an instant follows.

@@ -3,6 +3,7 @@
 package kv
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -126,6 +127,9 @@ func (w *Write) Validate() error {
 		return fmt.Errorf("%w: a value of %d bytes is over the limit of %d", ErrInvalid, len(w.Value), MaxValue)
 	case e.TrimTo < 0 || min(e.TrimAfter, e.DeleteAfter) < 0 || max(e.TrimAfter, e.DeleteAfter) > MaxExpiry:
 		return fmt.Errorf("%w: expiry %+v is negative or over %v", ErrInvalid, e, MaxExpiry)
+	}
+	if line, commanded := w.Key.CommandedLine(); commanded {
+		return cmp.Or(w.Key.Validate(), line.validate(w))
 	}
 	return w.Key.Validate()
 }

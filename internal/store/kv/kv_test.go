@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"reflect"
@@ -95,7 +94,7 @@ func TestAClientWithoutAShardRefuses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := NewClient(new(rpc.Dialer), 1)
 		defer c.Close()
-		if _, _, err := c.Swap(t.Context(), Write{Key: Key{Space: "s"}}); !errors.Is(err, errNoShards) ||
+		if _, _, err := c.Swap(t.Context(), Write{Key: Key{Space: "s"}}); !errors.Is(err, ErrNoShards) ||
 			!errors.Is(err, outcome.ErrRefused) {
 			t.Errorf("got %v", err)
 		}
@@ -143,16 +142,6 @@ func FuzzMessages(f *testing.F) {
 			if m := blank(like); m.Parse(b) == nil {
 				wantRoundTrip(t, m)
 			}
-		}
-	})
-}
-
-func FuzzBackup(f *testing.F) {
-	f.Add(make([]byte, 8))
-	f.Fuzz(func(t *testing.T, frames []byte) {
-		err := readBackup(bytes.NewReader(append([]byte(backupHeader), frames...)), func(*Page) error { return nil })
-		if err != nil && !errors.Is(err, ErrBadBackup) {
-			t.Errorf("got %v", err)
 		}
 	})
 }

@@ -26,7 +26,7 @@ func (m *Map) Add(servers []string) (*Map, error) {
 		next.Runs = m.reassign(func(_, owner int) int {
 			left[owner]--
 			if left[owner] < share[owner] {
-				return m.size()
+				return m.Size()
 			}
 			return owner
 		})
@@ -39,7 +39,7 @@ func (m *Map) Add(servers []string) (*Map, error) {
 
 // Remove returns the map in which each other shard takes an equal share of one's slots. That is m if it has none.
 func (m *Map) Remove(shard int) (*Map, error) {
-	if 0 <= shard && shard < m.size() && m.Spans(shard) == nil {
+	if 0 <= shard && shard < m.Size() && m.Spans(shard) == nil {
 		return m, nil
 	}
 	if err := m.checkPresent(shard); err != nil {

@@ -19,8 +19,8 @@ func TestEachLayoutMovesOnlyWhatItMust(t *testing.T) {
 		m := must.Get((*Map)(nil).Add([]string{"first"})).Settled()
 		for range 5 {
 			shard, slot := rapid.SampledFrom(m.Present()).Draw(t, "shard"), rapid.IntRange(0, Slots-1).Draw(t, "slot")
-			next, err := m.Add([]string{fmt.Sprint(m.size())})
-			mayMove := func(run Run) bool { return run.Owner == m.size() }
+			next, err := m.Add([]string{fmt.Sprint(m.Size())})
+			mayMove := func(run Run) bool { return run.Owner == m.Size() }
 			switch rapid.IntRange(0, 2).Draw(t, "change") {
 			case 1:
 				next, err = m.Remove(shard)
@@ -35,7 +35,7 @@ func TestEachLayoutMovesOnlyWhatItMust(t *testing.T) {
 				}
 				continue
 			}
-			if next.Layout() != m.Layout()+1 || next.Adding(next.size()-1) != (next.size() > m.size()) {
+			if next.Layout() != m.Layout()+1 || next.Adding(next.Size()-1) != (next.Size() > m.Size()) {
 				t.Fatalf("%+v follows %+v", next, m)
 			}
 			for _, run := range next.runs() {

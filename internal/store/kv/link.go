@@ -44,6 +44,9 @@ type link struct {
 	history     history
 	witness     witness
 
+	writeDelay, readDelay delayMeter
+	pacers                [Critical - Background + 1]pacer
+
 	// watching is set while timer runs, and repliesBefore counts the replies before it began.
 	watching               atomic.Bool
 	replies, repliesBefore atomic.Uint64
@@ -53,6 +56,7 @@ type link struct {
 	servers   []string
 	epoch     uint64  // of the map that first named those
 	searching *search // or nil
+	probing   *probe  // or nil
 	problem   error   // the latest that a search met
 }
 
@@ -113,7 +117,7 @@ func (l *link) awaitPath(a *attempts) (*path, error) {
 		case l.removed.Load():
 			return nil, errRemoved
 		}
-		if _, err := a.wait(l.search(), maxPause, l.lastProblem()); err != nil {
+		if _, err := a.wait(l.search(), RetryPause, l.lastProblem()); err != nil {
 			return nil, err
 		}
 	}

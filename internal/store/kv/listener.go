@@ -145,7 +145,7 @@ func (l *listener) receive(r Receipt) {
 
 // swap sends a write once to the leader, and returns the receipt or the reply, whichever comes first.
 // The receipt has been missed if the reply is first, and so late that a ping may have fetched it.
-func (l *listener) swap(a *attempts, p *path, r *Request, probe time.Duration) (answer Answer, err error) {
+func (l *listener) swap(a *attempts, p *path, r *Request, delay *delayMeter) (answer Answer, err error) {
 	call := l.expect(p.conn, r.Sequence)
 	if call == nil {
 		return exchange(a.ctx, p, OpSwap, len(r.Value), r.Append)
@@ -166,7 +166,7 @@ func (l *listener) swap(a *attempts, p *path, r *Request, probe time.Duration) (
 	if err == nil {
 		err = answer.Parse(reply)
 	}
-	if answer.Status == OK && time.Since(a.began) >= probe {
+	if took := time.Since(a.began); answer.Status == OK && took >= p.conn.Probe() && took >= delay.patience() {
 		l.noteMissed()
 	}
 	return answer, err

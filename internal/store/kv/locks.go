@@ -18,6 +18,10 @@ const MaxLocks = 512
 // decideEvery is how often Conclude decides the staged commits that it can, while it waits for some shard.
 const decideEvery = 20 * time.Millisecond
 
+// patientLooks is how often a write that is Expected may be missed before it is barred. A look can overtake a write, as when
+// their shard wakes from a stall, and a commit that is withdrawn costs both shards several more writes.
+const patientLooks = 3
+
 // A Lock is a transaction's intent on a record, or its hold on a counter. With the transaction's own Key, it stands for its row.
 type Lock struct {
 	Txn  Txn
@@ -26,6 +30,10 @@ type Lock struct {
 	// In a question, Wounded says that an older transaction waits for Txn, and Waiting that Txn waits for Key.
 	// That aborts a wounded Txn, unless the question has the Fate Open and the shard's format can note the wait.
 	Wounded, Waiting bool
+	// Served, in a question, says that Txn no longer waits for Key. It needs FinishFormat.
+	Served bool
+	// Expected, in a look for a deferred write, says that the write may still be on its way. If so, the answer is Open.
+	Expected bool
 }
 
 // A Fate is what the deciding shard says of a lock.
@@ -131,34 +139,46 @@ func (a *answers) gather(ctx context.Context, s Store, kind StepKind, locks []Lo
 	}
 	var all errgroup.Group
 	for _, left := range groups {
-		all.Go(func() error {
-			for len(left) > 0 {
-				step := Step{Kind: kind, Locks: make([]Lock, min(len(left), MaxLocks)), Number: field.Flags(kind == StepAsk)}
-				for i := range step.Locks {
-					step.Locks[i] = locks[left[i]]
-				}
-				answer, err := s.Step(ctx, Write{Key: place(step.Locks[0])}, step)
-				if err != nil {
-					return err
-				}
-				a.mu.Lock()
-				for i, fate := range answer.Value {
-					a.fates[left[i]] = Fate(fate)
-				}
-				left = slices.DeleteFunc(left, func(i int) bool { return a.fates[i] != Unheard })
-				a.mu.Unlock()
-			}
-			return nil
-		})
+		all.Go(func() error { return a.ask(ctx, s, kind, locks, left, place) })
 	}
 	return all.Wait()
+}
+
+// ask gets the answers for the locks at some indexes, which probably share a shard.
+func (a *answers) ask(ctx context.Context, s Store, kind StepKind, locks []Lock, left []int, place func(Lock) Key) error {
+	for misses := 0; len(left) > 0; {
+		step := Step{Kind: kind, Locks: make([]Lock, min(len(left), MaxLocks)), Number: field.Flags(kind == StepAsk)}
+		for i := range step.Locks {
+			step.Locks[i] = locks[left[i]]
+			step.Locks[i].Expected = misses < patientLooks && step.Locks[i].Expected
+		}
+		answer, err := s.Step(ctx, Write{Key: place(step.Locks[0])}, step)
+		if err != nil {
+			return err
+		}
+		missed := false
+		a.mu.Lock()
+		for i, fate := range answer.Value {
+			if step.Locks[i].Expected && Fate(fate) == Open {
+				missed = true
+			} else {
+				a.fates[left[i]] = Fate(fate)
+			}
+		}
+		left = slices.DeleteFunc(left, func(i int) bool { return a.fates[i] != Unheard })
+		a.mu.Unlock()
+		if missed {
+			misses++
+		}
+	}
+	return nil
 }
 
 // AppendLocks appends the encoding of at most MaxLocks locks.
 func AppendLocks(buf []byte, locks []Lock) []byte {
 	buf = field.AppendUints(buf, uint64(len(locks)))
 	for _, l := range locks {
-		buf = field.AppendUints(l.Key.Append(l.Txn.Append(buf)), uint64(l.Fate), field.Flags(l.Wounded, l.Waiting))
+		buf = field.AppendUints(l.Key.Append(l.Txn.Append(buf)), uint64(l.Fate), field.Flags(l.Wounded, l.Waiting, l.Expected, l.Served))
 	}
 	return buf
 }
@@ -168,7 +188,7 @@ func readLocks(in *field.Reader) (locks []Lock) {
 	locks = slices.Grow(locks, count)
 	for range count {
 		l := Lock{Txn: ReadTxn(in), Key: ReadKey(in), Fate: Fate(in.Int(int(Staged)))}
-		in.Flags(&l.Wounded, &l.Waiting)
+		in.Flags(&l.Wounded, &l.Waiting, &l.Expected, &l.Served)
 		locks = append(locks, l)
 	}
 	return locks

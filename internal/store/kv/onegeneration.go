@@ -9,35 +9,6 @@ import (
 // ErrOtherGeneration ends work of several steps, since what its earlier steps read or wrote may be gone.
 var ErrOtherGeneration = errors.New("the store has been restored, reset or recovered meanwhile, so this must be done again")
 
-// KeepToGeneration notes the store's generation. It returns a function that fails unless every shard still serves in that one.
-func (c *Client) KeepToGeneration(ctx context.Context) (check func(context.Context) error, _ error) {
-	first, err := c.generation(ctx)
-	return func(ctx context.Context) error {
-		now, err := c.generation(ctx)
-		if err == nil && now != first {
-			return ErrOtherGeneration
-		}
-		return err
-	}, err
-}
-
-func (c *Client) generation(ctx context.Context) (latest uint64, _ error) {
-	m := c.Map()
-	if m == nil {
-		return 0, errNoShards
-	}
-	topology := awaitAnswers(ctx, m, c.Inspector(ctx))
-	for _, problem := range []string{topology.Fault(), topology.Silence()} {
-		if problem != "" {
-			return 0, errors.New(problem)
-		}
-	}
-	for _, in := range topology.Shards {
-		latest = max(latest, in.Settings.Generation)
-	}
-	return latest, nil
-}
-
 // A scanStart says where a scan read its first page, and what that shard gave as its ListedIn. The zero value precedes that page.
 type scanStart struct {
 	slot     int
@@ -62,4 +33,16 @@ func (c *Client) checkScan(ctx context.Context, from Listing, listedIn uint64) (
 		err = fmt.Errorf("store: %w", ErrOtherGeneration)
 	}
 	return start, err
+}
+
+// A Generation is a stretch of the store's history in which no shard has lost a write. The first has the number 0.
+type Generation struct {
+	// Number is a version above all that have run, and below all that will.
+	Number uint64
+	// Began is the date by the managers' clock. It tells which tasks are older, even those from another cluster's backup.
+	Began Instant
+	// Map is the managers'.
+	Map *Map
+	// Resume lets a shard that has stopped serve again.
+	Resume bool
 }

@@ -37,6 +37,8 @@ type operation struct {
 
 	attempts
 	client *Client
+	// waitedInShard is set once a shard has kept it waiting for a lock in vain.
+	waitedInShard bool
 	// permitted is how many shards may take it; see checkPermit.
 	permitted int
 
@@ -62,6 +64,10 @@ func (c *Client) run(ctx context.Context, o *operation) (answer Answer, err erro
 	if o.blocked {
 		answer.Waited = time.Since(o.began)
 	}
+	if waited := answer.Waited; err == nil && waited >= WoundAfter && o.Txn().ID != 0 {
+		r := Request{Write: Write{Key: o.Key}, Step: &Step{Kind: o.Step.Kind, Txn: o.Txn()}}
+		time.AfterFunc(WoundAfter/2, func() { r.EndWait(c.ctx, c, waited) }) // The shard's last question about the wait may be under way.
+	}
 	return answer, err
 }
 
@@ -69,7 +75,7 @@ func (c *Client) run(ctx context.Context, o *operation) (answer Answer, err erro
 func (o *operation) enterShard() (err error) {
 	r := o.client.routes.Load()
 	if len(r.links) == 0 {
-		return outcome.Refused("store: %w", errNoShards)
+		return outcome.Refused("store: %w", ErrNoShards)
 	}
 	l := r.links[r.shardOf(o.slot)]
 	if o.Holder != 0 && l.shard >= o.permitted {
@@ -127,18 +133,27 @@ func (o *operation) try() (_ Answer, decided bool, _ error) {
 		return Answer{}, false, o.giveUp(errForgotten)
 	case answer.Status == Elsewhere:
 		return Answer{}, false, o.turnElsewhere(answer.Map)
-	case answer.Status == Blocked && o.Txn().ID != 0 && time.Since(o.began) >= MaxLockWait:
+	case answer.Status == Blocked && o.Txn().ID != 0 && o.Step.Kind != StepAbort && time.Since(o.began) >= MaxLockWait:
 		return Answer{}, false, ErrLongWait
 	case answer.Status == Blocked && o.blocked && o.Step != nil && o.Step.Kind == StepBegin && time.Since(o.began) >= maxClaimWait:
 		return Answer{}, false, ErrBlocked
 	case answer.Status == Blocked:
-		o.blocked = true
+		o.blocked, o.waitedInShard = true, o.waitedInShard || o.Waits
 		o.NoteBlocked()
 		o.leaveShard()
-		_, err := o.wait(nil, 0, ErrBlocked)
+		_, err := o.wait(nil, o.pauseWhileBlocked(), ErrBlocked)
 		return Answer{}, false, refuseIf(err)
 	}
 	return answer, true, answer.Status.Err()
+}
+
+// pauseWhileBlocked returns how long o waits in its client, and not in the shard. Only an abort does, since it needs no place in
+// a queue. It waits for a staged commit, and if that lasts, some other shard is slow and every commit that names it has such an abort.
+func (o *operation) pauseWhileBlocked() time.Duration {
+	if o.waitedInShard && o.Step != nil && o.Step.Kind == StepAbort {
+		return min(time.Since(o.began), longestAbortPause)
+	}
+	return 0
 }
 
 // send makes one call. An error says that the same shard must be asked again.
@@ -148,10 +163,15 @@ func (o *operation) send(p *path) (answer Answer, err error) {
 		o.Issued = p.description.Time // No copy is in doubt, so the ticket may have a new date.
 	}
 	o.LandBy = p.landBy(o.Lease)
-	o.Waits = o.blocked && o.Try == 0 // A write in doubt keeps its ticket, and so holds up the client's later writes.
+	// A write in doubt keeps its ticket, and so would hold up the client's later writes.
+	o.Waits = o.blocked && o.Try == 0 && o.pauseWhileBlocked() == 0
 	o.Instant, o.Witnesses = o.client.instantFor(p), p.description.Stopwatch != 0
+	if o.listing != nil && p.description.Format < FinishFormat {
+		o.listing.PassesLocks = false
+	}
+	sent := time.Now()
 	if first := o.deadline.IsZero(); first && o.ticketed && p.via == 0 && l.relays.offered.Load() {
-		answer, err = l.relays.swap(&o.attempts, p, &o.Request, p.conn.Probe())
+		answer, err = l.relays.swap(&o.attempts, p, &o.Request, &l.writeDelay)
 	} else {
 		answer, err = exchange(o.ctx, p, o.op, len(o.Value), o.encode)
 	}
@@ -163,6 +183,11 @@ func (o *operation) send(p *path) (answer Answer, err error) {
 	case err != nil:
 	case answer.Status == Outdated && o.Try == 0:
 		err = errOutdated
+	case o.Waits || o.Queue || answer.Status == Blocked: // Its time is that of its key.
+	case o.op == OpSwap:
+		l.writeDelay.note(sent)
+	case o.op == OpGet:
+		l.readDelay.note(sent)
 	}
 	return answer, err
 }

@@ -18,6 +18,9 @@ type Listing struct {
 	Slot  int
 	// Instant is as in a Request. The Next of a Page has none.
 	Instant Instant
+	// PassesLocks takes a record as it is once its lock has lasted, if that is of a transaction which is still pending.
+	// A walk that must not miss an earlier version's write cannot do so. It is sent only with an Instant.
+	PassesLocks bool
 	// start passes from each page that a Client lists to the next, and is not sent.
 	start scanStart
 }
@@ -46,7 +49,11 @@ type Entry struct {
 // Append appends the encoding of l.
 func (l *Listing) Append(buf []byte) []byte {
 	buf = field.AppendBytes(field.AppendBytes(buf, l.From.Space), l.From.Name)
-	return l.Instant.appendIfSet(field.AppendUints(buf, l.Epoch, uint64(l.Slot)))
+	buf = l.Instant.appendIfSet(field.AppendUints(buf, l.Epoch, uint64(l.Slot)))
+	if l.PassesLocks && l.Instant != 0 {
+		buf = field.AppendUints(buf, 1)
+	}
+	return buf
 }
 
 // Parse reverses Append.
@@ -54,6 +61,7 @@ func (l *Listing) Parse(b []byte) error {
 	in := field.Read(b)
 	*l = readListing(&in)
 	l.Instant = readInstant(&in, in.More())
+	l.PassesLocks = in.More() && in.Int(1) == 1
 	return cmp.Or(in.End(), Key{Space: l.From.Space}.Validate())
 }
 
@@ -132,6 +140,10 @@ func (p *Page) Reread(locked []Key, get func(Key) (Record, error)) error {
 		case r.Revision != 0:
 			p.Entries = slices.Insert(p.Entries, at, Entry{Name: key.Name, Record: r})
 		}
+		if _, commanded := key.CommandedLine(); commanded { // The commands may have added tasks, all of which lie after their key.
+			p.Entries, p.Next = p.Entries[:at], ListAfter(key)
+			return nil
+		}
 	}
 	return nil
 }
@@ -144,7 +156,9 @@ func (c *Client) Scan(ctx context.Context, space string, visit func(name string,
 // ScanFrom is the part of Store.Scan that begins at from. It walks the slots in order and reads
 // each from its owner of the moment, so it meets every record once even while slots move.
 func ScanFrom(ctx context.Context, s Store, from Listing, visit func(name string, r Record) error) error {
-	for from.Slot < Slots {
+	for passes := from.PassesLocks; from.Slot < Slots; {
+		Yield(ctx, s, from.Slot, PriorityOf(ctx))
+		from.PassesLocks = passes
 		page, err := s.List(ctx, from)
 		for i := 0; i < len(page.Entries) && err == nil; i++ {
 			err = visit(page.Entries[i].Name, page.Entries[i].Record)

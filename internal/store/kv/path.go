@@ -20,9 +20,9 @@ const (
 )
 
 const (
-	// forwardAfter is how long a search waits before it asks for forwarding too. By
+	// ForwardAfter is how long a search waits before it asks for forwarding too. By
 	// then a leader that is lost to everyone has usually been replaced.
-	forwardAfter = 300 * time.Millisecond
+	ForwardAfter = 300 * time.Millisecond
 	// A client that is being forwarded looks for the leader again after as long as it has
 	// been, and at least every retryDirectEvery. Most cuts are short.
 	retryDirectEvery = 2 * time.Second

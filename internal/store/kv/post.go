@@ -1,6 +1,9 @@
 package kv
 
 import (
+	"context"
+	"time"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/placewell/placewell/internal/base/field"
@@ -58,6 +61,9 @@ type Poster interface {
 	Post(w Write, leader Leader, p Posting) bool
 	// Inbox has the receipts that were posted to the client.
 	Inbox() *Inbox
+	// Await returns the revision in the receipt of a write to key that was posted before since. It returns 0 if
+	// the write will never be applied, or its receipt seems lost.
+	Await(ctx context.Context, tag uint64, key Key, since time.Time) (revision uint64)
 }
 
 // postingPath returns the way to the leader of a key's shard, or nil if receipts cannot be relied on.

@@ -77,6 +77,42 @@ func ParseQueuePage(encoded []byte) (page QueuePage, _ error) {
 	return page, nil
 }
 
+// QueueStampFormat is the first in which a shard keeps QueueStamps.
+const QueueStampFormat = 5
+
+// QueueStampNames are few, and spaces share them, so that a shard reads all stamps without a scan.
+var QueueStampNames = func() (names [128]string) {
+	for i := range names {
+		names[i] = fmt.Sprintf("%02x", i)
+	}
+	return names
+}()
+
+// QueueStampName returns that of a space. It is part of the stored format.
+func QueueStampName(space string) string { return QueueStampNames[Slot(space)%len(QueueStampNames)] }
+
+// QueueStamps has a shard's stamps by name. That of a space changes whenever one of its queues gains a record.
+// The one named QueuePrefix belongs to all spaces, and is missing if the shard keeps none.
+type QueueStamps map[string]string
+
+// Of returns the whole stamp of a space, or "".
+func (s QueueStamps) Of(space string) string {
+	if s[QueuePrefix] == "" {
+		return ""
+	}
+	return s[QueuePrefix] + s[QueueStampName(space)]
+}
+
+// ReadQueueStamps reads those of the shard that holds a slot. An earlier release takes the request for that of an empty queue.
+func ReadQueueStamps(ctx context.Context, s Store, slot int) (QueueStamps, error) {
+	page, err := ReadQueue(ctx, s, QueuePrefix, slot, QueueRange{Limit: 1, EverySlot: true})
+	stamps := make(QueueStamps, len(page.Entries))
+	for i := 0; i < len(page.Entries) && err == nil; i++ {
+		stamps[page.Entries[i].Name] = string(page.Entries[i].Value)
+	}
+	return stamps, err
+}
+
 // Enqueue writes a new record. Unlike a Swap, it is refused by a shard whose format has no pinned spaces.
 func Enqueue(ctx context.Context, s Store, by Writer, key Key, value []byte) error {
 	w := by.write(key)
@@ -87,13 +123,22 @@ func Enqueue(ctx context.Context, s Store, by Writer, key Key, value []byte) err
 
 // ClaimQueue gives r.Prefix to the records of a range that no transaction has locked, and returns how many those were.
 // A caller whose prefix is its own reads that to learn which, and so it can also after an unknown outcome.
-// The range must begin where its queue does. More is a hint that it has further records.
-func ClaimQueue(ctx context.Context, s Store, by Writer, space string, slot int, r QueueRange) (count int, more bool, _ error) {
+// The range must begin where its queue does.
+func ClaimQueue(ctx context.Context, s Store, by Writer, space string, slot int, r QueueRange) (count int, _ ClaimHints, _ error) {
 	w := by.write(Pin(space, slot, ""))
 	w.Value = r.Append(nil)
 	answer, err := s.Step(ctx, w, Step{Kind: StepClaim})
-	return int(answer.Revision), len(answer.Value) > 0, err
+	return int(answer.Revision), ClaimHints(new(field.Read(answer.Value)).Uint()), err
 }
+
+// ClaimHints are flags that come with the answer to a claim, unless that was lost.
+type ClaimHints byte
+
+// The hints.
+const (
+	MoreDue    ClaimHints = 1 << iota // the range has further records
+	MoreParked                        // tasks are parked behind some of the claimed ones
+)
 
 // Rename replaces the record from by another in its slot. It reports whether from had a record, and otherwise does nothing.
 // Unless revision is 0, the record must have that one.

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +16,7 @@ const (
 	// quietFor is how long operations wait without any reply before the client asks
 	// whether another server serves. Asking gives up nothing, so it can be early. It
 	// must be: one request meets a lost leader through several clients in turn.
-	// On a slow shard the probe's wait takes its place, since asking costs every server a call.
+	// On a slow shard the time that it has lately needed takes its place, since asking costs every server a call.
 	quietFor = 100 * time.Millisecond
 	// precedence is the head start that a server has over the next in its shard
 	// when both can serve. Clients that share a server share its batches.
@@ -29,7 +30,7 @@ const (
 func (l *link) watch() {
 	if !l.watching.Load() && !l.watching.Swap(true) {
 		l.repliesBefore.Store(l.replies.Load())
-		wait := quietFor
+		wait := max(quietFor, l.patience())
 		if p := l.path.Load(); p != nil {
 			wait = max(wait, p.conn.Probe())
 		}
@@ -46,7 +47,13 @@ func (l *link) check() {
 	}
 	p := l.path.Load()
 	due := p != nil && (p.via != 0 && time.Now().After(p.retryAt) || time.Since(p.found) > renewAfter || p.description.Blank)
-	if waiting && quiet || due {
+	switch {
+	case due:
+		l.search()
+	case !waiting || !quiet:
+	case p != nil && p.via == 0 && p.description.Database == "":
+		l.searchBeside(p.server) // The question would only join the queue of a leader that is slow.
+	default:
 		l.search()
 	}
 }
@@ -61,17 +68,25 @@ type search struct {
 	// listed is that list, and hopeful counts those in it that have yet to say that they are blank.
 	listed  []string
 	hopeful atomic.Int32
+	// spared is a server that is not asked, if there is one.
+	spared string
 }
 
 // search looks for the serving member, unless a search is running already. Every
 // server is asked at once, and answers when it can serve. So a silent one delays
 // nothing, a new leader is found as it is elected, and the connection to it is
 // open beforehand. The result is closed when the search ends.
-func (l *link) search() <-chan struct{} {
+func (l *link) search() <-chan struct{} { return l.searchBeside("") }
+
+// searchBeside is search, but need not ask the given server.
+func (l *link) searchBeside(spared string) <-chan struct{} {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if s := l.searching; s != nil && s.spared != "" && s.spared != spared {
+		s.end()
+	}
 	if l.searching == nil || l.searching.ctx.Err() != nil {
-		s := &search{link: l, since: l.epoch, listed: l.servers, heard: l.replies.Load()}
+		s := &search{link: l, since: l.epoch, listed: l.servers, heard: l.replies.Load(), spared: spared}
 		s.ctx, s.end = context.WithTimeout(l.client.ctx, RetryTimeout)
 		l.searching, l.problem = s, errors.New("no server is serving")
 		go s.run()
@@ -82,8 +97,12 @@ func (l *link) search() <-chan struct{} {
 func (s *search) run() {
 	s.hopeful.Store(int32(len(s.listed)))
 	s.askAll(0)
-	if sleep.For(s.ctx, forwardAfter) && !s.keepPath() {
-		s.askAll(ToLeader)
+	forwardAt := time.Now().Add(s.patience())
+	for forwarded := false; sleep.For(s.ctx, ForwardAfter) && !s.keepPath(); {
+		if !forwarded && time.Since(forwardAt) >= ForwardAfter/2 {
+			forwarded = true
+			s.askAll(ToLeader)
+		}
 	}
 }
 
@@ -114,21 +133,23 @@ func (l *link) lastProblem() error {
 
 func (s *search) askAll(via uint16) {
 	for rank, address := range s.listed {
-		go s.await(rank, address, via)
+		if address != s.spared {
+			go s.await(rank, address, via)
+		}
 	}
 }
 
 // await asks one server until it can serve, or forward, or the search ends.
 func (s *search) await(rank int, address string, via uint16) {
 	a := attempts{ctx: s.ctx, closed: s.ctx}
-	for {
+	for began := time.Now(); ; {
 		conn, err := s.client.pool.GetFor(s.ctx, address, uint64(s.id))
 		p := &path{conn: conn, server: address, via: via}
 		told := s.witness.testimony()
-		if err == nil {
+		if err = cmp.Or(err, s.checkDetour(via)); err == nil {
 			p.description, err = callOn(s.ctx, p, OpTestify, told)
 		}
-		if err == nil {
+		if err = cmp.Or(err, s.checkDetour(via)); err == nil {
 			err = s.verify(p)
 		}
 		if err == nil {
@@ -153,13 +174,25 @@ func (s *search) await(rank int, address string, via uint16) {
 			}
 			return
 		}
-		if a.pause(err) != nil {
+		// A server holds a direct question, but refuses one to forward at once. All the clients of a slow shard may be asking.
+		if a.pause(err) != nil || via != 0 && !sleep.For(s.ctx, time.Since(began)/2) {
 			return
 		}
 		if via == 0 {
 			s.noteProblem(fmt.Errorf("%s: %w", address, err))
 		}
 	}
+}
+
+var errLeaderInReach = errors.New("the leader answers pings")
+
+// checkDetour refuses a path through a follower while the leader is only slow. Each change of path sends the
+// client's writes again, to the back of the same queue, so they might never reach its front.
+func (s *search) checkDetour(via uint16) error {
+	if p := s.path.Load(); via != 0 && p != nil && p.via == 0 && p.conn.Responsive() && !p.conn.Lagging() {
+		return errLeaderInReach
+	}
+	return nil
 }
 
 // adopt makes p the link's path, unless the search has found another.

@@ -7,9 +7,13 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/testing/simnet"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -95,6 +99,45 @@ func TestAClientUsesOnlyTheServersOfItsNewestMap(t *testing.T) {
 				if _, _, err := read.try(); !errors.Is(err, errRetired) {
 					t.Errorf("a read that began under the old store gave %v", err)
 				}
+			}
+		})
+	}
+}
+
+// A change of path sends every write again, to the back of the same queue. So a client that kept changing would never reach its front.
+func TestAClientIsForwardedOnlyIfItsLeaderAnswersNoPing(t *testing.T) {
+	for _, cut := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			const queue = 5 * time.Second
+			credential := must.Have(must.Have(pki.NewAuthority())(t).Issue(pki.Store, "test"))(t)
+			network, addresses := simnet.New(1), []string{"leader:1", "follower:1"}
+			var forwardedAt atomic.Pointer[time.Time]
+			for i, via := range []uint16{0, ToLeader} {
+				server, mux := &rpc.Server{Credential: credential}, rpc.NewMux()
+				(OpTestify | rpc.Op[Testimony, Description](via)).Handle(mux, func(context.Context, Testimony) (Description, error) {
+					return Description{Group: 1}, nil
+				})
+				mux.Handle(OpSwap|via, func(ctx context.Context, _ uint16, _, reply []byte) ([]byte, error) {
+					if via != 0 {
+						forwardedAt.CompareAndSwap(nil, new(time.Now()))
+					}
+					sleep.For(ctx, queue)
+					return new(Answer).Append(reply), nil
+				})
+				server.Handle(Service, []pki.Role{pki.Store}, mux.Accept)
+				defer server.Close()
+				go server.Serve(network.Join(t.Context(), addresses[i], time.Millisecond)) //nolint:errcheck // It ends when the test closes it.
+			}
+			client := NewClient(&rpc.Dialer{Credential: credential, Network: network.Join(t.Context(), "client", time.Millisecond).Dial}, 1)
+			defer client.Close()
+			client.SetMap(&Map{Epoch: 1, Shards: [][]string{addresses}})
+			<-client.routes.Load().links[0].search()
+			network.Isolate(addresses[0], cut)
+
+			began := time.Now()
+			_, _, err := client.Swap(t.Context(), Write{Key: Key{Space: "s"}, Always: true})
+			if took := time.Since(began); err != nil || took > queue+time.Second/2 || cut != (forwardedAt.Load() != nil) {
+				t.Errorf("cut off %v: the write took %v, was forwarded at %v, and gave %v", cut, took, forwardedAt.Load(), err)
 			}
 		})
 	}

@@ -44,7 +44,7 @@ func (m *Map) Clone() *Map {
 
 // Present lists the shards that have not been removed.
 func (m *Map) Present() (shards []int) {
-	for i := range m.size() {
+	for i := range m.Size() {
 		if !m.Removed(i) {
 			shards = append(shards, i)
 		}
@@ -59,12 +59,12 @@ func (m *Map) Removed(shard int) bool { return len(m.Shards[shard]) == 0 }
 func (m *Map) Settled() *Map {
 	next := m.Clone()
 	next.Epoch++
-	next.settle()
+	next.Settle()
 	return next
 }
 
-// settle removes any shard that has given up all its slots.
-func (m *Map) settle() {
+// Settle ends the move, and removes any shard that has given up all its slots.
+func (m *Map) Settle() {
 	m.Moving = false
 	for i := range m.Shards {
 		if m.Listed() && m.Spans(i) == nil {
@@ -75,7 +75,7 @@ func (m *Map) settle() {
 
 // Replace returns the map in which a server has a new address.
 func (m *Map) Replace(old, replacement string) (*Map, error) {
-	for i := range m.size() {
+	for i := range m.Size() {
 		if at := slices.Index(m.Shards[i], old); at >= 0 {
 			next := m.Clone()
 			next.Epoch++
@@ -108,12 +108,13 @@ func SameServers(a, b []string) bool {
 	return slices.Equal(slices.Sorted(slices.Values(a)), slices.Sorted(slices.Values(b)))
 }
 
-// sameShape reports whether two maps differ in their epochs at most.
-func (m *Map) sameShape(other *Map) bool {
+// SameShape reports whether two maps differ in their epochs at most.
+func (m *Map) SameShape(other *Map) bool {
 	return m.Moving == other.Moving && m.Layout() == other.Layout() && slices.EqualFunc(m.Shards, other.Shards, SameServers)
 }
 
-func (m *Map) size() int {
+// Size counts the shards, with those that have been removed.
+func (m *Map) Size() int {
 	if m == nil {
 		return 0
 	}
@@ -163,7 +164,7 @@ func ReadMap(in *field.Reader) (*Map, error) {
 
 // Validate reports whether m is within the limits and names no server twice.
 func (m *Map) Validate() error {
-	if m.size() == 0 || m.size() > MaxShards {
+	if m.Size() == 0 || m.Size() > MaxShards {
 		return fmt.Errorf("%w: it must have 1 to %d shards", ErrBadMap, MaxShards)
 	}
 	seen := map[string]bool{}

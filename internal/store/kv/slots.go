@@ -11,11 +11,14 @@ import (
 
 // Slot returns the slot of the records with the given name, in every space.
 // It is part of the stored format.
-func Slot(name string) int {
+func Slot(name string) int { return int(Hash(name) >> 16) }
+
+// Hash returns a number whose upper half is the name's Slot.
+func Hash(name string) uint32 {
 	// The multiplication breaks up the CRC's linearity, which would otherwise
 	// crowd names that differ in a few digits.
 	unchanged := unsafe.Slice(unsafe.StringData(name), len(name)) // A copy would be on the heap.
-	return int(crc32.ChecksumIEEE(unchanged) * 0x9e3779b1 >> 16)
+	return crc32.ChecksumIEEE(unchanged) * 0x9e3779b1
 }
 
 // A Run is the slots from the end of the run before it up to To. Giver is the shard that owned them in the last layout.
@@ -35,7 +38,7 @@ func (m *Map) Layout() int {
 // Adding reports whether the given shard is being set up and filled.
 func (m *Map) Adding(shard int) bool {
 	had := func(run Run) bool { return run.Giver == shard }
-	return m.Moving && shard == m.size()-1 && !m.Removed(shard) && (shard == 0 || !slices.ContainsFunc(m.runs(), had))
+	return m.Moving && shard == m.Size()-1 && !m.Removed(shard) && (shard == 0 || !slices.ContainsFunc(m.runs(), had))
 }
 
 // Owner returns the shard that holds slot once m has settled.
@@ -102,11 +105,11 @@ func (m *Map) runs() []Run {
 	if m.Listed() {
 		return m.Runs
 	}
-	if runs, ok := unlistedRuns.Load(m.size()); ok {
+	if runs, ok := unlistedRuns.Load(m.Size()); ok {
 		return runs.([]Run)
 	}
 	var owner, giver slotTable
-	for n := 2; n <= m.size(); n++ {
+	for n := 2; n <= m.Size(); n++ {
 		var kept [MaxShards]int
 		giver = owner
 		for slot, shard := range &giver {
@@ -117,7 +120,7 @@ func (m *Map) runs() []Run {
 		}
 	}
 	runs := runsOf(&owner, &giver)
-	unlistedRuns.Store(m.size(), runs)
+	unlistedRuns.Store(m.Size(), runs)
 	return runs
 }
 
@@ -127,7 +130,7 @@ func (m *Map) validateRuns() error {
 	}
 	end := 0
 	for _, run := range m.Runs {
-		if run.To <= end || min(run.Owner, run.Giver) < 0 || max(run.Owner, run.Giver) >= m.size() ||
+		if run.To <= end || min(run.Owner, run.Giver) < 0 || max(run.Owner, run.Giver) >= m.Size() ||
 			m.Removed(run.Owner) || m.Moving && m.Removed(run.Giver) {
 			break
 		}

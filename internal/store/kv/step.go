@@ -67,6 +67,12 @@ const (
 	StepFinish // does so too, and commits or stages the commit
 )
 
+// StepNames are the kinds' names in metrics, in order. A step of any other kind is malformed.
+var StepNames = [...]string{
+	"txn_get", "peek", "count", "list_locks", "range", "check", "read_queue", "begin", "lock", "txn_swap", "take", "give",
+	"enqueue", "claim_tasks", "rename", "commit", "discard", "abort", "ask", "resolve", "decide", "apply", "finish",
+}
+
 // Reads reports whether s changes nothing.
 func (s *Step) Reads() bool { return s.Kind < StepBegin }
 
@@ -150,7 +156,7 @@ func AppendWrites(buf []byte, writes []Write) []byte {
 }
 
 func readStep(in *field.Reader) (_ *Step, err error) {
-	s := &Step{Kind: StepKind(in.Int(int(StepFinish))), Number: in.Uint(), Txn: ReadTxn(in)}
+	s := &Step{Kind: StepKind(in.Int(len(StepNames) - 1)), Number: in.Uint(), Txn: ReadTxn(in)}
 	s.Riders, s.Keys, s.Locks = ReadRiders(in), ReadKeys(in), readLocks(in)
 	if s.Writes, err = ReadWrites(in); err != nil {
 		return nil, err

@@ -25,8 +25,12 @@ const (
 	MaxTxnKeys = 256
 )
 
-// abortTimeout bounds the wait in GiveUp.
-const abortTimeout = time.Second
+const (
+	// abortTimeout bounds the wait in GiveUp.
+	abortTimeout = time.Second
+	// longestAbortPause is the most time between two tries of an abort that waits for a staged commit.
+	longestAbortPause = time.Second
+)
 
 // TxnSpace is the pinned space with a row for each transaction that is pending, or committed and not yet resolved.
 const TxnSpace = "@txn"

@@ -16,6 +16,9 @@ import (
 
 // Store is a kv.Store.
 type Store struct {
+	// KeepsCommands is that of shard.Batch. It must be set before the store is used.
+	KeepsCommands bool
+
 	mu     sync.Mutex
 	rows   *tree
 	writes uint64
@@ -50,6 +53,7 @@ func (s *Store) run(work func(*shard.Batch)) (freed <-chan struct{}, _ error) {
 	defer s.mu.Unlock()
 	b := shard.NewBatch(s.rows, nil)
 	b.SetWallClock(kv.InstantOf(time.Now()))
+	b.KeepsCommands = s.KeepsCommands
 	work(b)
 	changes, _, err := b.Finish()
 	if err != nil {
@@ -90,6 +94,7 @@ func (s *Store) answer(ctx context.Context, r kv.Request, reads bool) (answer kv
 		}
 		if answer.Status != kv.Blocked {
 			answer.Value, answer.Waited = bytes.Clone(answer.Value), waited
+			r.EndWait(ctx, s, waited)
 			return answer, answer.Status.Err()
 		}
 		if r.Txn().ID != 0 && waited >= kv.MaxLockWait {
@@ -156,12 +161,25 @@ func (s *Store) List(ctx context.Context, from kv.Listing) (page kv.Page, _ erro
 		locked = b.Locked
 	})
 	if err == nil {
-		err = page.Reread(locked, func(key kv.Key) (kv.Record, error) { return s.Get(ctx, key) })
+		err = page.Reread(locked, func(key kv.Key) (kv.Record, error) {
+			if from.PassesLocks {
+				return s.getPast(ctx, key)
+			}
+			return s.Get(ctx, key)
+		})
 	}
 	for i, e := range page.Entries {
 		page.Entries[i].Value = bytes.Clone(e.Value)
 	}
 	return page, err
+}
+
+// getPast needs no wait first, since every lock of a transaction that has ended is resolved at once.
+func (s *Store) getPast(ctx context.Context, key kv.Key) (kv.Record, error) {
+	if record, err := kv.ReadPast(ctx, s, key); err == nil {
+		return record, nil
+	}
+	return s.Get(ctx, key)
 }
 
 // Tend implements kv.Store.

@@ -25,7 +25,7 @@ func (n Count) String() string {
 // A Backlog describes the stored tasks of one kind.
 type Backlog struct {
 	Kind string `json:"kind"`
-	// Waiting leaves out those that are Due.
+	// Waiting leaves out those that are Due. It includes those that wait for an earlier task with their key.
 	Waiting Count `json:"waiting"`
 	Due     Count `json:"due"`
 	Running Count `json:"running"`
@@ -98,6 +98,7 @@ func Survey(ctx context.Context, store kv.Store, kind string, today time.Time) (
 	err := cmp.Or(
 		count(&b.Due, Waiting, until(Waiting, now)),
 		count(&b.Waiting, Waiting, kv.QueueRange{From: at(Waiting, now+1), To: at(Waiting, never)}),
+		count(&b.Waiting, parked, until(parked, never)),
 		count(&b.Due, Running, until(Running, abandoned)),
 		count(&b.Running, Running, kv.QueueRange{From: at(Running, abandoned+1), To: at(Running, never)}),
 		count(&b.Failed, Failed, until(Failed, never)),

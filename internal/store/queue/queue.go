@@ -114,8 +114,7 @@ func walk(ctx context.Context, store kv.Store, head *Task, r kv.QueueRange, visi
 type Claim struct {
 	// Count may be too high after an unknown outcome.
 	Count int
-	// More says that further tasks may be due.
-	More  bool
+	Hints kv.ClaimHints
 	first Task
 }
 
@@ -125,11 +124,11 @@ func NewClaim(ctx context.Context, store kv.Store, version uint64, due Task, lim
 	first := Task{Space: due.Space, Slot: due.Slot, State: Running, Time: lostAt, Claim: rand.Uint64()}
 	wanted := until(due.State, due.Time)
 	wanted.Limit, wanted.Prefix = limit, first.prefix()
-	count, more, err := kv.ClaimQueue(ctx, store, kv.Writer{Version: version}, due.Space, due.Slot, wanted)
+	count, hints, err := kv.ClaimQueue(ctx, store, kv.Writer{Version: version}, due.Space, due.Slot, wanted)
 	if errors.Is(err, outcome.ErrUnknown) {
 		count = limit
 	}
-	return Claim{count, more, first}, err
+	return Claim{count, hints, first}, err
 }
 
 // Read returns the claimed tasks. After an error, those that it does not return are left until they count as lost.

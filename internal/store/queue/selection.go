@@ -45,11 +45,15 @@ func (s Selection) sources(ctx context.Context, store kv.Store) ([]source, error
 		stored.Values = true
 		return func(visit func(Task) bool) error {
 			return each(ctx, store, s.Kind, state, stored, func(t Task) bool {
-				return !selects(&t) || len(s.IDs) > 0 && !slices.Contains(s.IDs, t.ID) || visit(t)
+				return t.Time > last || !selects(&t) || len(s.IDs) > 0 && !slices.Contains(s.IDs, t.ID) || visit(t)
 			})
 		}
 	}
-	own := from(s.State, never, func(*Task) bool { return true })
+	all := func(*Task) bool { return true }
+	own := from(s.State, never, all)
+	if s.State == Waiting {
+		return []source{from(parked, never, all), own}, nil
+	}
 	if s.State != Held {
 		return []source{own}, nil
 	}
@@ -60,7 +64,8 @@ func (s Selection) sources(ctx context.Context, store kv.Store) ([]source, error
 	if resumed, err := page.Resumed(ctx, store); resumed || err != nil {
 		return []source{own}, err
 	}
-	return []source{from(Waiting, page.Instant, page.Restored), from(Running, never, page.Restored), own}, nil
+	due, restored := page.Instant, page.Restored
+	return []source{from(parked, due, restored), from(Waiting, due, restored), from(Running, never, restored), own}, nil
 }
 
 // A oneGeneration fails a read of a queue once the store has gone back. The operator chose among the tasks from before that.

@@ -4,6 +4,7 @@
 //	slot, state, time, claim, ID, sender's version, date sent, attempts, cause
 //
 // So a slot's tasks lie in order of state and time, and a task changes only by an atomic rename.
+// A task that has a key may first be parked behind others, with its line and its position before that name; see kv.Line.
 //
 // Invariant: a task has one record from its sending until it is done or dropped. An attempt starts only
 // under a Running name with a claim that its process drew, and no name is ever used twice.
@@ -37,10 +38,13 @@ type State byte
 
 // The states, each with the meaning of a task's Time.
 const (
-	Failed  State = iota + 1 // it gave up then
-	Held                     // it is from before a restore, and was found due then
-	Waiting                  // it is due then
-	Running                  // its attempt counts as lost then
+	Failed  State = 1               // it gave up then
+	Held    State = 2               // it is from before a restore, and was found due then
+	Waiting State = 3               // it is due then
+	Running State = kv.RunningState // its attempt counts as lost then
+
+	// parked only selects a range of names. The tasks there are Waiting, and have a Position.
+	parked State = kv.ParkedState
 )
 
 func (s State) String() string { return [...]string{"failed", "held", "waiting", "running"}[s-Failed] }
@@ -60,6 +64,8 @@ type Task struct {
 	// Attempts counts those that have ended, and Cause is why the last one failed.
 	Attempts int
 	Cause    string
+	// Position is its place in its line if it is parked, and otherwise 0.
+	Position uint64
 	// Record holds the argument.
 	kv.Record
 }
@@ -71,14 +77,17 @@ func at(state State, t kv.Instant) string {
 
 // until returns the range of the tasks in a state whose time is at most t.
 func until(state State, t kv.Instant) kv.QueueRange {
+	if state == parked { // These are in order of line, so the range has them all.
+		return kv.QueueRange{From: string(rune(parked)), To: string(rune(parked + 1))}
+	}
 	return kv.QueueRange{From: string(rune(state)), To: at(state, t+1)}
 }
 
 // never is later than any task's time.
 const never = kv.Instant(1 << 62)
 
-// prefixSize is that of a name's slot, state, time and claim.
-const prefixSize = 2 + 1 + 8 + 8
+// prefixSize is that of a name's state, time and claim.
+const prefixSize = 1 + 8 + 8
 
 func (t *Task) prefix() string {
 	return string(binary.BigEndian.AppendUint64([]byte(at(t.State, t.Time)), t.Claim))
@@ -88,18 +97,24 @@ func (t *Task) prefix() string {
 func (t *Task) Key() kv.Key {
 	name := field.AppendBytes([]byte(t.prefix()), t.ID)
 	name = field.AppendUints(name, t.Version, uint64(t.Sent), uint64(t.Attempts))
-	return kv.Pin(t.Space, t.Slot, string(name)+strings.ToValidUTF8(t.Cause[:min(len(t.Cause), maxCause)], ""))
+	queued := string(name) + strings.ToValidUTF8(t.Cause[:min(len(t.Cause), maxCause)], "")
+	if t.Position != 0 {
+		line, _ := t.Line()
+		return line.Parked(t.Position, queued)
+	}
+	return kv.Pin(t.Space, t.Slot, queued)
 }
 
 // Parse returns the task that a record is.
 func Parse(key kv.Key, record kv.Record) (Task, error) {
-	name := []byte(key.Name)
+	position, queued := key.Unparked()
+	name := []byte(queued)
 	in := field.Read(name[min(len(name), prefixSize):])
 	t := Task{ID: string(in.Bytes()), Version: in.Uint(), Sent: kv.Instant(in.Uint()), Attempts: int(in.Uint()), Cause: string(in.Rest())}
-	if in.Failed() || State(name[2]) < Failed || State(name[2]) > Running {
+	if in.Failed() || State(name[0]) < Failed || State(name[0]) > Running {
 		return Task{}, fmt.Errorf("%s has a record named %q, which is no task", key.Space, key.Name)
 	}
-	t.Space, t.Slot, t.State, t.Record = key.Space, key.Slot(), State(name[2]), record
-	t.Time, t.Claim = kv.Instant(binary.BigEndian.Uint64(name[3:])), binary.BigEndian.Uint64(name[11:])
+	t.Space, t.Slot, t.State, t.Position, t.Record = key.Space, key.Slot(), State(name[0]), position, record
+	t.Time, t.Claim = kv.TimeOf(queued), binary.BigEndian.Uint64(name[1+8:])
 	return t, nil
 }

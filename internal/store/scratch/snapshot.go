@@ -31,15 +31,25 @@ type Source struct {
 	list    func(context.Context, kv.Listing) (kv.Page, error)
 }
 
-// ReadOnly returns the reads of a store.
+// ReadOnly returns the reads of a store. They yield to real requests.
 func ReadOnly(store kv.Store) Source {
+	inTurn := func(ctx context.Context, slot int) kv.Store {
+		kv.Yield(ctx, store, slot, kv.Background)
+		return store
+	}
 	return Source{
-		peek:  func(ctx context.Context, key kv.Key) (kv.Record, error) { return kv.Peek(ctx, store, key) },
-		count: func(ctx context.Context, key kv.Key) (int64, int64, error) { return kv.Txn{}.Count(ctx, store, key) },
-		entries: func(ctx context.Context, from kv.Key, limit uint64) (kv.Answer, error) {
-			return store.Step(ctx, kv.Write{Key: from}, kv.Step{Kind: kv.StepRange, Number: limit})
+		peek: func(ctx context.Context, key kv.Key) (kv.Record, error) {
+			return kv.Peek(ctx, inTurn(ctx, key.Slot()), key)
 		},
-		list: store.List,
+		count: func(ctx context.Context, key kv.Key) (int64, int64, error) {
+			return kv.Txn{}.Count(ctx, inTurn(ctx, key.Slot()), key)
+		},
+		entries: func(ctx context.Context, from kv.Key, limit uint64) (kv.Answer, error) {
+			return inTurn(ctx, from.Slot()).Step(ctx, kv.Write{Key: from}, kv.Step{Kind: kv.StepRange, Number: limit})
+		},
+		list: func(ctx context.Context, from kv.Listing) (kv.Page, error) {
+			return inTurn(ctx, from.Slot).List(ctx, from)
+		},
 	}
 }
 

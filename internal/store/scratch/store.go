@@ -41,7 +41,9 @@ type Store struct {
 
 // NewStore returns a store that has no writes yet.
 func (s *Snapshot) NewStore() *Store {
-	return &Store{from: s, rows: memory.New(), used: map[kv.Key]func() error{}, written: map[string]bool{}}
+	rows := memory.New()
+	rows.KeepsCommands = true // The sends and cancellations for a key are then one Change.
+	return &Store{from: s, rows: rows, used: map[kv.Key]func() error{}, written: map[string]bool{}}
 }
 
 // Stop implements Host.

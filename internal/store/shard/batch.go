@@ -40,6 +40,12 @@ type Batch struct {
 	elapsed, wall time.Duration
 	previous      kv.Instant // of the commit before
 	ownedBefore   spans
+	// queued are the rows of queues that the batch has set, and discards counts the cancelled tasks that it has deleted.
+	queued   []string
+	discards int
+
+	// KeepsCommands makes the commands for a line pile up in a record, in place of being carried out.
+	KeepsCommands bool
 
 	// Reserved, if it is set, names the keys that no rider may lock.
 	Reserved func(kv.Key) bool
@@ -91,6 +97,7 @@ func (b *Batch) set(key string, value []byte) {
 	b.size += len(key) + len(value) + 8
 	b.logChange(key)
 	if value != nil && inQueue(key) {
+		b.queued = append(b.queued, key)
 		b.lowerFront(key)
 	}
 }
@@ -141,6 +148,8 @@ func (b *Batch) write(r *kv.Request, s *session) kv.Answer {
 	switch {
 	case old.intent != nil:
 		return kv.Answer{Status: kv.Blocked}
+	case b.waitsForHead(kv.Txn{}, &r.Write):
+		return kv.Answer{Status: kv.Blocked}
 	case !r.Matches(current) && (!r.Follows(current) || !s.wrote(current.Revision)):
 		return lost(r, b.record(old))
 	case b.full && !r.Delete:
@@ -149,11 +158,18 @@ func (b *Batch) write(r *kv.Request, s *session) kv.Answer {
 	b.noteUse(key)
 	if r.Delete {
 		b.cancel(old.alarm)
-		b.set(key, nil)
+		b.deleteRecord(r.Key, key)
 		return kv.Answer{}
 	}
 	revision := b.nextID()
-	b.put(key, old, kv.Record{Revision: revision, Value: r.Value}, r.Expiry)
+	switch line, commanded := r.Key.CommandedLine(); {
+	case !commanded:
+		b.put(key, old, kv.Record{Revision: revision, Value: r.Value}, r.Expiry)
+	case b.KeepsCommands:
+		b.put(key, old, kv.Record{Revision: revision, Value: slices.Concat(old.value, r.Value)}, r.Expiry)
+	default:
+		b.carryOut(line, r.Value)
+	}
 	return kv.Answer{Record: kv.Record{Revision: revision}}
 }
 

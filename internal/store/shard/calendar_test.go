@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -15,6 +16,8 @@ const day = 24 * time.Hour
 type dated struct {
 	*table
 	wrongBy time.Duration
+	// keepFor is five days if it is 0.
+	keepFor time.Duration
 }
 
 func newDated(t *testing.T) *dated {
@@ -35,11 +38,11 @@ func (d *dated) write(name string) {
 	})
 }
 
-// daysKept returns how long a record of a table that keeps them for five days lasts from now, or 30.
+// daysKept returns how long a record lasts from now, or 30.
 func (d *dated) daysKept(name string) (days int) {
 	for ; days < 30 && d.rows[recordKey(kv.Key{Space: "s", Name: name})] != nil; days++ {
 		d.reading.Time += day
-		chore := kv.Chore{KeepFor: 5 * day, Now: d.wall(), Page: kv.Page{Next: kv.Listing{From: kv.Key{Space: "s"}, Slot: kv.Slot(name)}}}
+		chore := kv.Chore{KeepFor: cmp.Or(d.keepFor, 5*day), Now: d.wall(), Page: kv.Page{Next: kv.Listing{From: kv.Key{Space: "s"}, Slot: kv.Slot(name)}}}
 		d.run(func(b *Batch) {
 			b.SetWallClock(d.wall())
 			page, _ := b.Expiring(&chore)
@@ -69,11 +72,24 @@ func TestAWrongClockDeletesNoRecordEarly(t *testing.T) {
 func TestAShardThatWasDownForLongComesToBelieveTheDate(t *testing.T) {
 	t.Parallel()
 	d := newDated(t)
-	d.write("first")
-	d.wrongBy = 100 * day
+	d.keepFor = 20 * day
 	d.write("k")
+	d.wrongBy = 100 * day
 	if days := d.daysKept("k"); days != 8 {
 		t.Errorf("it was kept for %d days", days)
+	}
+}
+
+func TestAnOutageDelaysTheExpiryOfNoLaterRecord(t *testing.T) {
+	t.Parallel()
+	d := newDated(t)
+	d.write("first")
+	for outage := range 3 {
+		d.keepFor, d.wrongBy = 2*day, d.wrongBy+3*day // The shard did not see this time pass.
+		name := fmt.Sprint("k", outage)
+		if d.write(name); d.daysKept(name) != 2 {
+			t.Errorf("after outage %d, a record was not kept for 2 days", outage+1)
+		}
 	}
 }
 
@@ -136,9 +152,10 @@ func TestANewShardTakesItsCalendarFromItsGiver(t *testing.T) {
 func TestANewLeaderDoesNotStartTheSevenDaysAgain(t *testing.T) {
 	t.Parallel()
 	d := newDated(t)
-	d.write("first")
-	d.wrongBy = 100 * day
+	d.keepFor = 20 * day
 	d.write("k")
+	d.wrongBy = 100 * day
+	d.write("first")
 	d.reading.Time += 6 * day
 	d.write("second")
 	d.run(func(b *Batch) { b.SetWallClock(0) }) // It has yet to ask the other servers for the time.

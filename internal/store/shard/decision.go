@@ -55,7 +55,7 @@ func (d decision) appendLocks(locks []kv.Lock) []kv.Lock {
 		keys = d.beside
 	}
 	for _, key := range keys {
-		locks = append(locks, kv.Lock{Txn: d.txn, Key: key, Fate: d.fate()})
+		locks = append(locks, kv.Lock{Txn: d.txn, Key: key, Fate: d.fate(), Expected: d.stage == staged})
 	}
 	return locks
 }
@@ -193,6 +193,10 @@ func (b *Batch) ask(l kv.Lock, knowsStaged bool) kv.Fate {
 		// The row is deleted, so that the verdict does not depend on any clock from now on.
 		b.set(key, nil)
 		return kv.Drop
+	case l.Served && slices.Contains(d.keys, l.Key):
+		d.keys = nil
+		row.value = d.encode()
+		b.set(key, row.encode())
 	case notesWait:
 		if !slices.Contains(d.keys, l.Key) {
 			d.keys = []kv.Key{l.Key}
@@ -215,6 +219,8 @@ func (b *Batch) obey(l kv.Lock) kv.Fate {
 	switch {
 	case !b.serves(l.Key.Slot()) || !b.Room():
 		return kv.Unheard
+	case l.Fate == kv.Staged && l.Expected && !b.holds(l.Txn, l.Key) && !b.isBarred(l.Txn, l.Key.Slot()):
+		return kv.Open
 	case l.Fate == kv.Staged:
 		return b.verify(l)
 	case l.Key.Space == kv.TxnSpace:

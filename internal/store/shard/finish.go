@@ -64,6 +64,8 @@ func (b *Batch) fits(t kv.Txn, r *kv.Rider) bool {
 		return b.readHolds(t, r.Key, r.Number)
 	case b.isBarred(t, slot), b.full && !r.Delete:
 		return false
+	case b.waitsForHead(kv.Txn{}, &r.Write):
+		return false
 	case r.Kind == kv.StepSwap:
 		return !b.hasLocks(r.Key) && r.Matches(b.visible(b.stored(recordKey(r.Key)))) && (b.Reserved == nil || !b.Reserved(r.Key))
 	}
@@ -85,6 +87,9 @@ func (b *Batch) allFit(step *kv.Step) bool {
 		}
 		if r.Kind == kv.StepSwap {
 			size += len(b.row(recordKey(r.Key)))
+		}
+		if b.cancelledBy(&r.Write) != nil {
+			size += cancelBytes
 		}
 	}
 	return size <= kv.MaxValue

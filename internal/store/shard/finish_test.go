@@ -99,7 +99,7 @@ func TestTheHuntFindsAStagedCommit(t *testing.T) {
 	s := newStepper(t)
 	x := s.stage(1, "answer")
 	found := NewView(s.table, nil).Hunt("", time.Time{})
-	if want := (kv.Lock{Txn: x, Key: counterKey, Fate: kv.Staged}); len(found.Decided) != 1 || found.Decided[0] != want {
+	if want := (kv.Lock{Txn: x, Key: counterKey, Fate: kv.Staged, Expected: true}); len(found.Decided) != 1 || found.Decided[0] != want {
 		t.Errorf("it found %+v", found)
 	}
 }

@@ -1,9 +1,11 @@
 package shard
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 
+	"github.com/placewell/placewell/internal/base/field"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
@@ -19,6 +21,8 @@ const (
 	frontPrefix = "@front"
 	// A front has only the first frontSize bytes of a name, so that one page holds thousands.
 	frontSize = 16
+	// queueStampTag and a name make the key of a stamp, which is the least instant of the last batch that added to one of its queues.
+	queueStampTag = "q"
 )
 
 // frontKey returns the row key of the front of k's queue.
@@ -39,14 +43,39 @@ func (b *Batch) lowerFront(row string) {
 	if front := b.stored(frontKey(k)); front.revision == 0 || k.Unpinned() < string(front.value) {
 		b.setFront(k)
 	}
+	key, stamp := queueStampTag+kv.QueueStampName(k.Space), field.AppendUints(nil, uint64(b.previous+1))
+	if b.head.format >= kv.QueueStampFormat && !bytes.Equal(b.rows[key], stamp) {
+		b.set(key, stamp)
+	}
+}
+
+// queueStamps returns the entries of kv.QueueStamps. Tasks also appear with their slots, and with a new generation.
+func (v *View) queueStamps() (entries []kv.Entry) {
+	if v.head.format < kv.QueueStampFormat {
+		return nil
+	}
+	keys := make([]string, len(kv.QueueStampNames))
+	for i, name := range kv.QueueStampNames {
+		keys[i] = queueStampTag + name
+	}
+	v.fetch(slices.Clone(keys))
+	for i, key := range keys {
+		if stamp := v.row(key); stamp != nil {
+			entries = append(entries, kv.Entry{Name: kv.QueueStampNames[i], Record: kv.Record{Revision: 1, Value: stamp}})
+		}
+	}
+	served := v.settings.owned.without(v.settings.barred...)
+	common := appendSpans(field.AppendUints(nil, v.generation.number, v.settings.shards.Epoch, uint64(len(served))), served...)
+	return append(entries, kv.Entry{Name: kv.QueuePrefix, Record: kv.Record{Revision: 1, Value: common}})
 }
 
 // raiseFront moves the front to the last record that a claim has passed. The claim did not see what its own batch had added.
 func (b *Batch) raiseFront(passed kv.Key) {
 	b.setFront(passed)
-	for _, row := range b.changed {
-		if inQueue(row.Key) && b.rows[row.Key] != nil {
-			b.lowerFront(row.Key)
+	queue := recordKey(kv.Pin(passed.Space, passed.Slot(), passed.Unpinned()[:1]))
+	for _, row := range b.queued {
+		if strings.HasPrefix(row, queue) && b.rows[row] != nil {
+			b.lowerFront(row)
 		}
 	}
 }
@@ -60,6 +89,9 @@ func (b *Batch) setFront(k kv.Key) {
 // queueSlots returns the served slots in which a space has ever had a record.
 func (v *View) queueSlots(space string) (slots []int) {
 	for _, row := range v.scan(position(frontPrefix+space, 0, ""), position(frontPrefix+space, kv.Slots, ""), kv.Slots) {
+		if _, known := v.rows[row.Key]; !known {
+			v.rows[row.Key] = row.Value // This spares the walk of each queue a read.
+		}
 		if slot := slotOf(row.Key); v.serves(slot) {
 			slots = append(slots, slot)
 		}

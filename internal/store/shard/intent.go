@@ -85,6 +85,9 @@ func (b *Batch) intend(r *kv.Request) kv.Answer {
 	t := r.Step.Txn
 	seen, status := b.seenBy(t, r.Key)
 	answer, l := kv.Answer{Record: b.record(seen)}, lock{txn: t}
+	if b.isCancelled(r.Key) {
+		answer.Record = kv.Record{}
+	}
 	switch {
 	case status == kv.Blocked:
 		return kv.Answer{Status: kv.Blocked}
@@ -100,6 +103,11 @@ func (b *Batch) intend(r *kv.Request) kv.Answer {
 		var next stored
 		if !r.Delete {
 			next = stored{revision: b.nextID(), value: r.Value, parts: parts{date: b.today()}}
+		}
+		if line, commanded := r.Key.CommandedLine(); commanded {
+			if next.value, answer.Status = b.intendCommands(t, line, seen.value, &r.Write); answer.Status != kv.OK {
+				return kv.Answer{Status: answer.Status}
+			}
 		}
 		l.next, answer.Record = next.encode(), kv.Record{Revision: next.revision}
 	}
@@ -123,11 +131,12 @@ func (b *Batch) resolve(t kv.Txn, k kv.Key, fate kv.Fate) {
 	if k.IsCounter() {
 		b.resolveHold(recordKey(k), l, fate)
 	} else {
-		b.resolveIntent(recordKey(k), l, fate)
+		b.resolveIntent(k, l, fate)
 	}
 }
 
-func (b *Batch) resolveIntent(key string, l lock, fate kv.Fate) {
+func (b *Batch) resolveIntent(k kv.Key, l lock, fate kv.Fate) {
+	key := recordKey(k)
 	s := b.stored(key)
 	if s.owner().ID != l.txn.ID {
 		return // A claim has expired under its lock.
@@ -137,8 +146,11 @@ func (b *Batch) resolveIntent(key string, l lock, fate kv.Fate) {
 		b.cancel(s.alarm)
 		b.check(key, s.parse(l.next))
 	}
-	if s.revision == 0 {
+	if line, commanded := k.CommandedLine(); commanded && !b.KeepsCommands {
 		b.set(key, nil)
+		b.carryOut(line, s.value)
+	} else if s.revision == 0 {
+		b.deleteRecord(k, key)
 	} else {
 		b.set(key, s.encode())
 	}
@@ -146,6 +158,9 @@ func (b *Batch) resolveIntent(key string, l lock, fate kv.Fate) {
 
 // locksOn returns the first locks on a key.
 func (v *View) locksOn(k kv.Key) (locks []kv.Lock) {
+	if locks, onLine := v.locksOnLine(k); onLine {
+		return locks
+	}
 	if s := v.stored(recordKey(k)); s.intent != nil {
 		return []kv.Lock{{Txn: s.owner(), Key: k}}
 	}

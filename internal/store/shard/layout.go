@@ -19,6 +19,7 @@
 //	n                    the mark of the latest restore
 //	o                    engine.OriginKey
 //	p                    the point at which the rows stood when each of their clocks ended
+//	q name               the stamp of some spaces' queues
 //	r space slot name    a record
 //	s client             a session: the verdicts that a client may ask for again
 //	t time id            a tail: the part of a value that is gone at that time
@@ -135,7 +136,9 @@ func (h *head) append(buf []byte) []byte {
 	if h.instant != 0 {
 		buf = field.AppendUints(buf, uint64(h.instant), uint64(h.calendar.date), uint64(h.calendar.behind))
 	}
-	if h.calendar.lead != 0 {
+	if recent := h.calendar.recent; recent.lead != 0 {
+		buf = field.AppendUints(buf, uint64(h.calendar.lead), uint64(recent.behind), uint64(recent.lead))
+	} else if h.calendar.lead != 0 {
 		buf = field.AppendUints(buf, uint64(h.calendar.lead))
 	}
 	return buf
@@ -162,6 +165,9 @@ func (h *head) parse(b []byte) error {
 	}
 	if in.More() {
 		h.calendar.lead = time.Duration(in.Uint())
+	}
+	if in.More() {
+		h.calendar.recent = lag{time.Duration(in.Uint()), time.Duration(in.Uint())}
 	}
 	return in.End()
 }

@@ -31,6 +31,7 @@ func (b *Batch) load(encoded []byte, today time.Time) (kv.Status, error) {
 func (b *Batch) loadPage(page *kv.Page, today time.Time) kv.Status {
 	// The old store gave out revisions after the backup too, but fewer than one a microsecond.
 	b.head.revision = max(b.head.revision, uint64(today.UnixMicro()))
+	b.head.calendar.admitForeignDates()
 	keys := make([]string, len(page.Entries))
 	for i, e := range page.Entries {
 		keys[i] = recordKey(kv.Key{Space: page.Next.From.Space, Name: e.Name})

@@ -14,7 +14,9 @@ func (v *View) readQueue(r *kv.Request) kv.Answer {
 	page := kv.QueuePage{Instant: v.head.instant, Generation: v.generation.number, Began: v.generation.began}
 	page.Next.From.Space = space
 	slots := []int{r.Key.Slot()}
-	if wanted.EverySlot {
+	if wanted.EverySlot && space == kv.QueuePrefix {
+		slots, page.Entries = nil, v.queueStamps()
+	} else if wanted.EverySlot {
 		slots = v.queueSlots(space)
 	}
 	for _, slot := range slots {
@@ -81,26 +83,48 @@ func (v *View) locksInQueues(space string, last []kv.Key) kv.Record {
 }
 
 // claimQueue answers kv.StepClaim. The count is the answer's revision, which the client's session remembers.
-// The answer has a value if the claim stopped before the end of its range.
+// Its value has any kv.ClaimHints.
 func (b *Batch) claimQueue(r *kv.Request) (answer kv.Answer) {
 	wanted, _ := kv.ParseQueueRange(r.Value) // The request has been validated.
-	prefix, size := kv.Pin(r.Key.Space, r.Key.Slot(), wanted.Prefix), 0
+	prefix := kv.Pin(r.Key.Space, r.Key.Slot(), wanted.Prefix)
+	due, hints := b.claimable(prefix, wanted)
 	var passed kv.Key
-	b.walkQueue(prefix.Space, prefix.Slot(), wanted, func(key kv.Key, s stored) bool {
-		if s.intent == nil && len(key.Name) >= len(prefix.Name) {
-			b.moveRecord(key, kv.Key{Space: key.Space, Name: prefix.Name + key.Name[len(prefix.Name):]}, s.value)
-			answer.Revision++
-			passed, size = key, size+2*len(key.Name)+len(s.value)
+	for _, task := range due {
+		passed = task.Key
+		if l := b.lineHeadedBy(task.Key); l != nil && l.First < l.Last {
+			hints |= kv.MoreParked
 		}
-		if int(answer.Revision) == wanted.Limit || size >= pageBytes {
-			answer.Value = []byte{1}
+		if !b.moveRecord(task.Key, kv.Key{Space: prefix.Space, Name: prefix.Name + task.Key.Name[len(prefix.Name):]}, task.Value) {
+			hints |= kv.MoreDue // Its line has moved on, which may have taken the rest of the batch's room.
+			break
 		}
-		return answer.Value == nil
-	})
-	if answer.Revision > 0 {
+		answer.Revision++
+	}
+	if len(due) > 0 {
 		b.raiseFront(passed)
 	}
+	if hints != 0 {
+		answer.Value = []byte{byte(hints)}
+	}
 	return answer
+}
+
+// claimable returns the records that a claim takes, and reads the states of their lines.
+func (v *View) claimable(prefix kv.Key, wanted kv.QueueRange) (due []kv.Write, hints kv.ClaimHints) {
+	var lines []string
+	size := 0
+	v.walkQueue(prefix.Space, prefix.Slot(), wanted, func(key kv.Key, s stored) bool {
+		if s.intent == nil && len(key.Name) >= len(prefix.Name) {
+			due, lines = append(due, kv.Write{Key: key, Value: s.value}), appendLineKey(lines, key)
+			size += 2*len(key.Name) + len(s.value)
+		}
+		if len(due) == wanted.Limit || size >= pageBytes {
+			hints = kv.MoreDue
+		}
+		return hints == 0
+	})
+	v.fetch(lines)
+	return due, hints
 }
 
 // rename answers kv.StepRename. Like a claim, it is not refused for a full disk, since a queue shrinks only through them.
@@ -115,7 +139,12 @@ func (b *Batch) rename(r *kv.Request) kv.Answer {
 	return kv.Answer{}
 }
 
-func (b *Batch) moveRecord(from, to kv.Key, value []byte) {
+// moveRecord reports false if the record was a cancelled task, which it deletes instead.
+func (b *Batch) moveRecord(from, to kv.Key, value []byte) (moved bool) {
+	if l := b.lineHeadedBy(from); l != nil && !b.renameHead(l, to) {
+		return false
+	}
 	b.set(recordKey(from), nil)
 	b.put(recordKey(to), stored{}, kv.Record{Revision: b.nextID(), Value: value}, kv.Expiry{})
+	return true
 }

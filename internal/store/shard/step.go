@@ -10,7 +10,7 @@ func (v *View) fetchForSteps(requests []*kv.Request) {
 	var keys []string
 	add := func(t kv.Txn, k kv.Key) {
 		if k.Space != kv.TxnSpace && v.serves(k.Slot()) {
-			keys = append(keys, recordKey(k), lockKey(k, t))
+			keys = appendLineKey(append(keys, recordKey(k), lockKey(k, t)), k)
 		}
 	}
 	addLock := func(t kv.Txn, k kv.Key) {

@@ -96,6 +96,7 @@ func (b *Batch) Take(page kv.Transfer) (kv.Progress, error) {
 		in.read, in.arrived = page.Time, ceil(b.head.now)
 	}
 	b.head.calendar.date = cmp.Or(b.head.calendar.date, page.Calendar)
+	b.head.calendar.admitForeignDates()
 	in.cursor = page.To
 	b.saveIncoming(page.Move.Giver, in)
 	progress = kv.Progress{Cursor: in.cursor, Taken: true, Aged: in.aged(b.now())}

@@ -39,10 +39,10 @@ func NewView(reader engine.Reader, requests []*kv.Request) *View {
 	keys := append(make([]string, 0, 3+2*len(requests)), headKey, settingsKey, generationKey)
 	more := 0 // about how many rows the steps will add
 	for i, r := range requests {
-		keys = append(keys, recordKey(r.Key))
+		keys = appendLineKey(append(keys, recordKey(r.Key)), r.Key)
 		if r.Step != nil {
 			for j := range r.Step.Riders {
-				keys = append(keys, recordKey(r.Step.Riders[j].Key))
+				keys = appendLineKey(append(keys, recordKey(r.Step.Riders[j].Key)), r.Step.Riders[j].Key)
 			}
 			more += 1 + len(r.Step.Riders) + 2*len(r.Step.Keys) + 2*len(r.Step.Locks)
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 // audit requires every machine to serve, and then reads everything back while they
@@ -19,7 +20,7 @@ import (
 func (w *world) audit() {
 	w.awaitService()
 	w.do("audit", func(ctx context.Context) error {
-		return w.withStore(ctx, func(fresh *kv.Client) error {
+		return w.withStore(ctx, func(fresh *manage.Client) error {
 			if err := w.readBack(ctx, "a new client", fresh); err != nil {
 				return err
 			}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 // Each of these takes place during or around a change of the layout.
@@ -142,7 +143,7 @@ func (w *world) recoverInAChange() {
 	operator := w.operator()
 	go func() { _ = operator.Rearrange(ctx, change) }() // It may fail at the lost shard, and is repeated.
 	w.do("wait for the move", func(ctx context.Context) error {
-		return w.withStore(ctx, func(store *kv.Client) error {
+		return w.withStore(ctx, func(store *manage.Client) error {
 			for ctx.Err() == nil && store.Inspect(ctx, before.Shards[shard]).Settings.Map.Layout() <= before.Layout() {
 				time.Sleep(10 * time.Millisecond)
 			}

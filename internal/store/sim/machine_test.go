@@ -13,6 +13,7 @@ import (
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/state/statetest"
 )
@@ -43,8 +44,8 @@ func ledgerKey(request int) kv.Key { return ledger.Key("", fmt.Sprint(request)) 
 // A machine is a gateway's ledger and a process's tables, which follow the managers' map.
 type machine struct {
 	name    string
-	node    *kv.Client
-	client  *kv.Client // the process's
+	node    *manage.Client
+	client  *manage.Client // the process's
 	ledger  *ledger.Ledger
 	model   *model
 	stop    func()

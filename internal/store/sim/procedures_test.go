@@ -14,6 +14,7 @@ import (
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -227,7 +228,7 @@ func (w *world) recoverInAMove() {
 
 // awaitMap returns once a shard has heard of the newest.
 func (w *world) awaitMap(ctx context.Context, shard int) error {
-	return w.withStore(ctx, func(store *kv.Client) error {
+	return w.withStore(ctx, func(store *manage.Client) error {
 		for sleep.For(ctx, 10*time.Millisecond) {
 			if m := store.Inspect(ctx, addresses(w.shards[shard])).Settings.Map; m != nil && len(m.Shards) == len(w.shards) {
 				return nil

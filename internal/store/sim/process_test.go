@@ -9,6 +9,7 @@ import (
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 // settleWithin is how long after its booking a request may be settled, which is longer than most procedures take.
@@ -27,7 +28,7 @@ func (m *machine) startProcess(ctx context.Context, version uint64) {
 }
 
 // followFloor stands in for the deploy that follows a new generation. It does not wait for every shard to be in that.
-func (m *machine) followFloor(ctx context.Context, store *kv.Client, every time.Duration) {
+func (m *machine) followFloor(ctx context.Context, store *manage.Client, every time.Duration) {
 	for sleep.For(ctx, every) {
 		if shards := m.node.Map(); shards != nil {
 			if floor := store.Inspect(ctx, shards.Shards[shards.Present()[0]]).Settings.Floor; floor > m.process.Load().version {

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 func (w *world) backUpManagers() {
@@ -48,7 +48,7 @@ func (w *world) backUpStore() {
 	var file bytes.Buffer
 	began := time.Now()
 	w.do("backup store", func(ctx context.Context) error {
-		return w.withStore(ctx, func(c *kv.Client) error { return c.Backup(ctx, &file) })
+		return w.withStore(ctx, func(c *manage.Client) error { return c.Backup(ctx, &file) })
 	})
 	w.storeBackups = append(w.storeBackups, storeBackup{file.Bytes(), slices.Clone(w.model.past), began, time.Now()})
 }
@@ -63,7 +63,7 @@ func (w *world) backUpInAnyState() {
 }
 
 func (w *world) load(ctx context.Context, backup storeBackup) error {
-	return w.withStore(ctx, func(c *kv.Client) error { return w.operator().RestoreStore(ctx, c, bytes.NewReader(backup.file)) })
+	return w.withStore(ctx, func(c *manage.Client) error { return w.operator().RestoreStore(ctx, c, bytes.NewReader(backup.file)) })
 }
 
 // restoreStore loads any backup into a store that stopped serving at lostAt.

@@ -45,8 +45,17 @@ type sentTask struct {
 	succeeded bool
 }
 
+// A taskLoad is some kinds of task, with how they are sent, performed and checked.
+type taskLoad struct {
+	kinds []*task.Kind
+	send  func(*taskWorld, context.Context, *task.Kind, *rand.Rand)
+	run   func(*taskWorld, context.Context, *task.Kind, *queue.Task) error
+	check func(*taskWorld, kv.Store)
+}
+
 type taskWorld struct {
 	*world
+	taskLoad
 	version uint64
 	hosts   int
 	// sending ends the senders before the runners.
@@ -55,10 +64,13 @@ type taskWorld struct {
 
 	mu   sync.Mutex
 	sent []*sentTask
+	// attempts has those of each key, as performKeyed notes them.
+	attempts map[string][]int
 }
 
 func taskContext(ctx context.Context, store kv.Store, version uint64) (context.Context, *table.Session) {
-	session := table.NewSession(table.Config{Store: store, Tables: []table.Any{plainTask.Table, atomicTask.Table}, Version: version})
+	tables := []table.Any{plainTask.Table, atomicTask.Table, orderedTask.Table, orderedAtomic.Table, chargeTask.Table, refundTask.Table, histories}
+	session := table.NewSession(table.Config{Store: store, Tables: tables, Version: version})
 	return context.WithValue(ctx, table.SessionKey{}, session), session
 }
 
@@ -71,13 +83,13 @@ func (w *taskWorld) startWorker() (address string, kill, drain func()) {
 	serving, drain := context.WithCancel(host.Alive)
 	go (&machine{node: client, client: client}).followMap(serving, w.operator(), time.Second)
 	ctx, session := taskContext(serving, client, w.version)
-	for _, kind := range []*task.Kind{plainTask, atomicTask} {
+	for _, kind := range w.kinds {
 		runner := &task.Runner{
 			Kind: kind, Store: client, Session: session, Version: w.version, Log: slog.New(slog.DiscardHandler),
 			Replicas: func() int { return 2 * machines },
 			Attempt: func(ctx context.Context, t *queue.Task) (bool, error) {
 				ctx = context.WithValue(ctx, table.SessionKey{}, session)
-				body := func(ctx context.Context) error { return w.perform(ctx, kind, t) }
+				body := func(ctx context.Context) error { return w.run(w, ctx, kind, t) }
 				if kind.Atomic {
 					return true, table.Consume(context.WithoutCancel(ctx), w.stall(t), body)
 				}
@@ -86,7 +98,7 @@ func (w *taskWorld) startWorker() (address string, kill, drain func()) {
 		}
 		random := rand.New(rand.NewPCG(w.random.Uint64(), 0))
 		w.runners.Go(func() { runner.Run(ctx) })
-		w.senders.Go(func() { w.keepSending(ctx, kind, random) })
+		w.senders.Go(func() { w.send(w, ctx, kind, random) })
 	}
 	return host.Address, host.Kill, drain
 }
@@ -144,19 +156,23 @@ func (w *taskWorld) perform(ctx context.Context, kind *task.Kind, t *queue.Task)
 }
 
 func TestTasksThroughFaults(t *testing.T) {
+	testTasks(t, taskLoad{[]*task.Kind{plainTask, atomicTask}, (*taskWorld).keepSending, (*taskWorld).perform, (*taskWorld).auditTasks})
+}
+
+func testTasks(t *testing.T, load taskLoad) {
 	for seed := range (*seeds + 7) / 8 {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { runTasks(t, seed) })
+			synctest.Test(t, func(t *testing.T) { runTasks(t, seed, load) })
 		})
 	}
 }
 
-func runTasks(t *testing.T, seed int) {
+func runTasks(t *testing.T, seed int, load taskLoad) {
 	base, auditor := newTxnStore(t, seed)
 	sending, stopSending := context.WithCancel(t.Context())
 	defer stopSending()
-	w := &taskWorld{world: base, version: 1 << 40, sending: sending}
+	w := &taskWorld{world: base, taskLoad: load, version: 1 << 40, sending: sending, attempts: map[string][]int{}}
 	defer w.runners.Wait()
 	var workers [machines]struct {
 		address     string
@@ -188,14 +204,14 @@ func runTasks(t *testing.T, seed int) {
 		worker.drain()
 	}
 	w.runners.Wait()
-	w.auditTasks(auditor)
+	w.check(w, auditor)
 }
 
 // awaitNoTasks wants several surveys in a row, since one may miss a task that is being renamed.
 func (w *taskWorld) awaitNoTasks(store kv.Store) {
 	for empty, end := 0, time.Now().Add(3*time.Minute); empty < 3; time.Sleep(time.Second) {
 		empty++
-		for _, kind := range []*task.Kind{plainTask, atomicTask} {
+		for _, kind := range w.kinds {
 			b, err := queue.Survey(w.Context(), store, kind.Name, time.Now())
 			if err == nil && b.Waiting+b.Due+b.Running+b.Held == 0 {
 				continue

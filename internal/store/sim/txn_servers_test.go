@@ -18,6 +18,7 @@ import (
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -31,7 +32,7 @@ func stock(n int) kv.Key {
 }
 
 // newTxnStore returns a world with two shards that take transactions, and a client.
-func newTxnStore(t *testing.T, seed int) (*world, *kv.Client) {
+func newTxnStore(t *testing.T, seed int) (*world, *manage.Client) {
 	w := newStore(t, uint64(seed), nearby)
 	w.addShard()
 	w.newGeneration()
@@ -42,7 +43,7 @@ func (w *world) newGeneration() {
 	w.do("shard resume", func(ctx context.Context) error { return w.operator().BeginGeneration(ctx, admin.Resumed) })
 }
 
-func (w *world) txnClient(host string) *kv.Client {
+func (w *world) txnClient(host string) *manage.Client {
 	client := w.newClient(pki.Process, w.network.Join(w.Context(), host, nearby))
 	client.SetMap(must.Have(w.operator().Stores(w.Context()))(w))
 	go (&machine{node: client, client: client}).followMap(w.Context(), w.operator(), time.Second)
@@ -282,7 +283,7 @@ func TestRestoredLocksAreClearedWithNoClientsHelp(t *testing.T) {
 		w.wipe(slices.Concat(w.shards...)...)
 		w.do("restore slowly", func(ctx context.Context) error {
 			file := slowToSeek{bytes.NewReader(w.storeBackups[0].file)}
-			return w.withStore(ctx, func(c *kv.Client) error { return w.operator().RestoreStore(ctx, c, file) })
+			return w.withStore(ctx, func(c *manage.Client) error { return w.operator().RestoreStore(ctx, c, file) })
 		})
 		restored := time.Now()
 		if units, took := w.transferred(w.txnClient("later")), time.Since(restored); units != 0 || took > 3*kv.MaxTxnTime {

@@ -21,7 +21,7 @@ import (
 	"github.com/placewell/placewell/internal/manager"
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/store"
-	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/testing/simnet"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
@@ -146,12 +146,12 @@ func (w *world) dialer(role pki.Role, h *simnet.Host) *rpc.Dialer {
 }
 
 // withStore gives use a new client with the managers' map, as each of the operator's commands has.
-func (w *world) withStore(ctx context.Context, use func(*kv.Client) error) error {
+func (w *world) withStore(ctx context.Context, use func(*manage.Client) error) error {
 	shards, err := w.operator().Stores(ctx)
 	if err != nil {
 		return err
 	}
-	client := kv.NewClient(w.adminDialer, rand.Uint64())
+	client := manage.NewClient(w.adminDialer, rand.Uint64())
 	defer client.Close()
 	client.SetMap(shards)
 	return use(client)
@@ -193,6 +193,7 @@ func (w *world) start(s *server) {
 		if s.role == pki.Manager {
 			err = manager.Run(h.Alive, manager.Config{
 				Dir: dir, Listener: h, Address: h.Address, Managers: members, Credential: dialer.Credential, Authority: w.authority, Dialer: dialer, Logger: logger,
+				HoldLeads: true,
 			})
 		} else {
 			err = store.Run(h.Alive, store.Config{

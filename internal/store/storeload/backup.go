@@ -8,14 +8,15 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/sleep"
-	"github.com/placewell/placewell/internal/store/archive"
+	"github.com/placewell/placewell/internal/store/backup/archive"
+	"github.com/placewell/placewell/internal/store/backup/restore"
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/store/restore"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 // startBackup starts a continuous backup, and waits until every shard could be restored from it.
-func (s *shard) startBackup(ctx context.Context, client *kv.Client) (err error) {
-	plan := kv.BackupPlan{Given: 1, Target: kv.BackupTarget{Location: filepath.Join(s.dir, "backup")}, Retention: time.Hour}
+func (s *shard) startBackup(ctx context.Context, client *manage.Client) (err error) {
+	plan := manage.BackupPlan{Given: 1, Target: manage.BackupTarget{Location: filepath.Join(s.dir, "backup")}, Retention: time.Hour}
 	if s.backup, err = archive.Open(plan.Target); err == nil {
 		err = s.backup.Claim(ctx, archive.Owner{Cluster: s.dialer.Credential.Cluster(), Store: s.shards.Store()})
 	}
@@ -37,7 +38,7 @@ func (s *shard) startBackup(ctx context.Context, client *kv.Client) (err error) 
 func restorable(p kv.BackupProgress) bool { return p.Base != 0 && p.Instant >= p.Base }
 
 // restore puts the shards back to the end of their backup, and prints when each step began.
-func (s *shard) restore(ctx context.Context, client *kv.Client, o options) error {
+func (s *shard) restore(ctx context.Context, client *manage.Client, o options) error {
 	client.SetMap(s.shards)
 	began := time.Now()
 	say := func(step string) { fmt.Printf("%6.1f s  %s\n", time.Since(began).Seconds(), step) }

@@ -17,7 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 type options struct {
@@ -103,7 +103,7 @@ func measure(ctx context.Context, o options) (err error) {
 	if err := l.fillTable(ctx, s); err != nil {
 		return err
 	}
-	admin := l.stores[0].(*kv.Client)
+	admin := l.stores[0].(*manage.Client)
 	if fault != 0 {
 		defer time.AfterFunc(o.duration/2, func() { s.signalServing(ctx, fault, o.wake) }).Stop()
 	}

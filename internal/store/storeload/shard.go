@@ -21,9 +21,10 @@ import (
 
 	"github.com/placewell/placewell/internal/base/garbage"
 	"github.com/placewell/placewell/internal/store"
-	"github.com/placewell/placewell/internal/store/archive"
+	"github.com/placewell/placewell/internal/store/backup/archive"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/localpg"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -151,7 +152,7 @@ func (s *shard) addShard(ctx context.Context, o options) (err error) {
 
 // install does what the managers do with a moving map.
 func (s *shard) install(ctx context.Context) error {
-	manager := kv.NewClient(s.dialer, rand.Uint64())
+	manager := manage.NewClient(s.dialer, rand.Uint64())
 	defer manager.Close()
 	err := manager.Install(ctx, s.shards)
 	s.shards = s.shards.Settled()
@@ -209,8 +210,8 @@ func (s *shard) startDatabases(cpus string) error {
 }
 
 // client returns a client that has found the serving server.
-func (s *shard) client() (*kv.Client, error) {
-	client := kv.NewClient(&rpc.Dialer{Credential: s.dialer.Credential, Network: s.meter.dial}, rand.Uint64())
+func (s *shard) client() (*manage.Client, error) {
+	client := manage.NewClient(&rpc.Dialer{Credential: s.dialer.Credential, Network: s.meter.dial}, rand.Uint64())
 	client.SetMap(s.shards)
 	_, err := client.Get(context.Background(), common())
 	return client, err

@@ -17,6 +17,7 @@ import (
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/store/walk"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
@@ -77,7 +78,7 @@ func (l *load) fillTable(ctx context.Context, s *shard) (err error) {
 	if err != nil {
 		return err
 	}
-	return errors.Join(l.stores[0].(*kv.Client).Backup(ctx, file), file.Close())
+	return errors.Join(l.stores[0].(*manage.Client).Backup(ctx, file), file.Close())
 }
 
 func (l *load) checkTable(ctx context.Context) error {
@@ -97,7 +98,7 @@ func (l *load) checkTable(ctx context.Context) error {
 type upkeep struct {
 	shard   *shard
 	options options
-	store   *kv.Client
+	store   *manage.Client
 	left    []string
 	reports int
 	running bool
@@ -105,7 +106,7 @@ type upkeep struct {
 	failed  error
 }
 
-func newUpkeep(s *shard, o options, store *kv.Client) *upkeep {
+func newUpkeep(s *shard, o options, store *manage.Client) *upkeep {
 	return &upkeep{shard: s, options: o, store: store, left: strings.Fields(strings.ReplaceAll(o.upkeep, ",", " ")), ended: make(chan string, 1)}
 }
 

@@ -17,7 +17,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 const (
@@ -29,7 +29,7 @@ const (
 )
 
 // Start runs a server until the test ends, and returns a target in an empty bucket. Outside CI it skips the test if `weed` is not installed.
-func Start(t testing.TB) (kv.BackupTarget, *os.Process) {
+func Start(t testing.TB) (manage.BackupTarget, *os.Process) {
 	t.Helper()
 	program, err := exec.LookPath("weed")
 	if err != nil && os.Getenv("CI") != "true" {
@@ -71,7 +71,7 @@ func Start(t testing.TB) (kv.BackupTarget, *os.Process) {
 		}
 		return taken == 3
 	})
-	return kv.BackupTarget{Location: "http://" + endpoint + "/" + bucket + "/store", AccessKey: accessKey, SecretKey: secretKey}, server.Process
+	return manage.BackupTarget{Location: "http://" + endpoint + "/" + bucket + "/store", AccessKey: accessKey, SecretKey: secretKey}, server.Process
 }
 
 // freePorts returns the first of four ports that are free at host, as are their gRPC ports. Some service of the

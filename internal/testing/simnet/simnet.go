@@ -25,6 +25,8 @@ type Network struct {
 	listeners map[string]*Host
 	cut       map[string]bool
 	severed   func(from, to string) bool // nil, or true of each direction that is cut besides
+	starved   map[string]*starvation
+	lags      map[string]time.Duration
 }
 
 // A Host is one run of a process. It is also that process's listener.
@@ -42,7 +44,10 @@ type Host struct {
 
 // New returns a network whose delays follow from the seed.
 func New(seed uint64) *Network {
-	return &Network{random: rand.New(rand.NewPCG(seed, 0)), listeners: map[string]*Host{}, cut: map[string]bool{}}
+	return &Network{
+		random: rand.New(rand.NewPCG(seed, 0)), listeners: map[string]*Host{}, cut: map[string]bool{},
+		starved: map[string]*starvation{}, lags: map[string]time.Duration{},
+	}
 }
 
 // Join adds a host that lives until ctx ends. It takes the address from any earlier host.
@@ -88,7 +93,7 @@ func (n *Network) delay(from, to *Host) time.Duration {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	least := from.latency + to.latency
-	return least + time.Duration(n.random.Int64N(int64(least)))
+	return n.whileStarved(from.Address, to.Address, least+time.Duration(n.random.Int64N(int64(least)))+max(n.lags[from.Address], n.lags[to.Address]))
 }
 
 // Dial connects to another host. It suits rpc.Dialer.Network.

@@ -9,6 +9,8 @@
 // when it leaves the CPU idle or the messages few.
 //
 // On two cores, a process with many messages but little work also gives up its spare processor, without batching.
+//
+// On one core, [GiveWay] polls between pieces of work that can wait, so that urgent messages overtake them.
 package batchpoll
 
 import (
@@ -123,6 +125,8 @@ func whileBusy(ctx context.Context, m *poller, single singleMode) singleMode {
 
 // pollUntil polls at intervals on every processor, and returns how long they rested in all.
 func (c pollMode) pollUntil(m *poller, until time.Time) time.Duration {
+	inRounds.Store(true)
+	defer inRounds.Store(false)
 	var rested atomic.Int64
 	var wg sync.WaitGroup
 	for _, b := range m.eventFDs[:c.processors] {

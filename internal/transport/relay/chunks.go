@@ -40,17 +40,27 @@ func roomAfter(n int, narrow bool) int {
 	return min(max(4*n, leastRead), mostRead)
 }
 
+// A stream is what an exchange needs of an rpc.Pipe.
+type stream interface {
+	Swap(spent []byte) ([]byte, error)
+	WriteAfter(head, b []byte) error
+}
+
+// maxChunkHead is room for the kind and the length of a chunk.
+const maxChunkHead = 4
+
+func appendDataHead(b []byte, size int) []byte { return appendNumber(append(b, chunkData), size) }
+
 // sendData sends all that it reads as data chunks. It returns nil at io.EOF.
-func sendData(from io.Reader, narrow bool, send func([]byte) error) error {
+func sendData(from io.Reader, narrow bool, send func(head, data []byte) error) error {
+	head := make([]byte, 0, maxChunkHead)
 	for room := leastRead; ; {
 		data := buffer.Get(room)
 		n, err := from.Read(data.B[:room])
 		if n > 0 {
-			chunk := buffer.Get(n + 16)
-			if err := send(appendChunk(chunk.B, chunkData, data.B[:n])); err != nil {
+			if err := send(appendDataHead(head, n), data.B[:n]); err != nil {
 				return err
 			}
-			chunk.Free()
 		}
 		data.Free()
 		if room = roomAfter(n, narrow); err == io.EOF {
@@ -63,17 +73,16 @@ func sendData(from io.Reader, narrow bool, send func([]byte) error) error {
 
 // chunkReader returns io.EOF only between chunks.
 type chunkReader struct {
-	from   io.Reader
-	narrow bool
-	// unread lies in buf. The last read brought that many bytes, and err.
-	buf     *buffer.Buffer
-	unread  []byte
-	brought int
-	err     error
+	from stream
+	// unread lies at the end of buf, and err came after it.
+	buf, unread []byte
+	err         error
+	// owed is how much is left of a data chunk whose start has been returned.
+	owed int
 }
 
-// next returns a chunk, whose payload is valid until the following call. Data
-// chunks that have arrived together are returned as one.
+// next returns a chunk, whose payload is valid until the following call. Data chunks that have
+// arrived together are returned as one, and one that is over a narrowPiece may be returned in parts.
 func (r *chunkReader) next() (kind byte, payload []byte, err error) {
 	for !r.atHand() {
 		if err := r.read(); err != nil {
@@ -88,51 +97,56 @@ func (r *chunkReader) next() (kind byte, payload []byte, err error) {
 	return kind, payload, nil
 }
 
-// span returns the bounds of the first unread payload, or zeros if its head is not all there.
-func (r *chunkReader) span() (start, end int) {
+// span returns the kind of the first unread payload and its bounds, or zeros if its head is not all there.
+func (r *chunkReader) span() (kind byte, start, end int) {
+	if r.owed > 0 {
+		return chunkData, 0, r.owed
+	}
 	size, width := binary.Uvarint(r.unread[min(1, len(r.unread)):])
 	if width < 0 || size > maxChunk {
 		r.err = fmt.Errorf("a chunk is over the limit of %d bytes", maxChunk)
 	} else if width > 0 {
-		return 1 + width, 1 + width + int(size)
+		return r.unread[0], 1 + width, 1 + width + int(size)
 	}
-	return 0, 0
+	return 0, 0, 0
 }
 
 // atHand reports whether next would not wait.
 func (r *chunkReader) atHand() bool {
-	_, end := r.span()
+	kind, start, end := r.span()
+	if inParts := kind == chunkData && (r.owed > 0 || end-start > narrowPiece); inParts {
+		return start < len(r.unread)
+	}
 	return end > 0 && end <= len(r.unread)
 }
 
+// hasPaused reports whether the sender may have nothing more to send for now.
+func (r *chunkReader) hasPaused() bool { return r.owed == 0 && !r.atHand() }
+
 func (r *chunkReader) take() (kind byte, payload []byte) {
-	start, end := r.span()
-	kind, payload, r.unread = r.unread[0], r.unread[start:end], r.unread[end:]
+	kind, start, end := r.span()
+	have := min(end, len(r.unread))
+	payload, r.unread, r.owed = r.unread[start:have], r.unread[have:], end-have
 	return kind, payload
 }
 
 func (r *chunkReader) read() error {
-	if errors.Is(r.err, io.EOF) && len(r.unread) > 0 {
+	switch {
+	case errors.Is(r.err, io.EOF) && len(r.unread)+r.owed > 0:
 		return io.ErrUnexpectedEOF
-	} else if r.err != nil {
+	case r.err != nil:
 		return r.err
+	case len(r.unread) == 0:
+		r.buf, r.err = r.from.Swap(r.buf)
+	default:
+		var more []byte
+		more, r.err = r.from.Swap(nil)
+		r.buf = buffer.Append(r.buf[:copy(r.buf, r.unread)], more)
+		buffer.Recycle(more)
 	}
-	_, end := r.span()
-	if have := len(r.unread); end == 0 || end > cap(r.unread) {
-		old := r.buf
-		r.buf = buffer.Get(max(end, have+1) + roomAfter(r.brought, r.narrow) - 1)
-		if r.unread = append(r.buf.B, r.unread...); old != nil {
-			old.Free()
-		}
-	}
-	r.brought, r.err = r.from.Read(r.unread[len(r.unread):cap(r.unread)])
-	r.unread = r.unread[:len(r.unread)+r.brought]
+	r.unread = r.buf
 	return nil
 }
 
 // free ends the reader's use, and that of its last payload.
-func (r *chunkReader) free() {
-	if r.buf != nil {
-		r.buf.Free()
-	}
-}
+func (r *chunkReader) free() { buffer.Recycle(r.buf) }

@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"testing"
 	"testing/synctest"
+
+	"github.com/placewell/placewell/internal/transport/buffer"
 )
 
 // ragged gives reads of every size.
@@ -21,13 +23,20 @@ func (r ragged) Read(p []byte) (int, error) {
 	return r.from.Read(p[:min(len(p), 1+r.random.IntN(1<<r.random.IntN(19)))])
 }
 
+// A readerStream drops what it is written.
+type readerStream struct{ from io.Reader }
+
+func (readerStream) WriteAfter(_, _ []byte) error { return nil }
+
+func (s readerStream) Swap(spent []byte) ([]byte, error) {
+	room := buffer.Grow(spent[:0], 256<<10)
+	n, err := s.from.Read(room[:cap(room)])
+	return room[:n], err
+}
+
 // upload returns the body of a request whose stream is from.
 func upload(ctx context.Context, from io.Reader) *body {
-	stream := struct {
-		io.Reader
-		io.Writer
-	}{from, io.Discard}
-	return newBody(ctx, &Exchange{stream: stream}, new(http.Request))
+	return newBody(ctx, &Exchange{stream: readerStream{from}}, new(http.Request))
 }
 
 func TestABodyArrivesHoweverItIsCut(t *testing.T) {
@@ -36,8 +45,8 @@ func TestABodyArrivesHoweverItIsCut(t *testing.T) {
 		sent := make([]byte, random.IntN(1<<20))
 		_, _ = rand.NewChaCha8([32]byte{byte(seed)}).Read(sent)
 		var wire []byte
-		err := sendData(ragged{bytes.NewReader(sent[:len(sent)/8]), random}, seed%2 == 0, func(b []byte) error {
-			wire = append(wire, b...)
+		err := sendData(ragged{bytes.NewReader(sent[:len(sent)/8]), random}, seed%2 == 0, func(head, data []byte) error {
+			wire = append(append(wire, head...), data...)
 			return nil
 		})
 		if err != nil {
@@ -60,14 +69,14 @@ func TestABodyArrivesHoweverItIsCut(t *testing.T) {
 
 func TestDataThatHasArrivedIsOneChunkAndWaitsForNoMore(t *testing.T) {
 	wire := appendChunk(appendChunk(appendChunk(nil, chunkData, []byte("a")), chunkData, []byte("bc")), chunkData, []byte("def"))
-	chunks := chunkReader{from: bytes.NewReader(wire[:len(wire)-1])}
+	chunks := chunkReader{from: readerStream{bytes.NewReader(wire[:len(wire)-1])}}
 	if _, payload, err := chunks.next(); string(payload) != "abc" || err != nil || chunks.atHand() {
 		t.Errorf("got %q, %v", payload, err)
 	}
 }
 
 func TestAnOversizedChunkIsNotWaitedFor(t *testing.T) {
-	chunks := chunkReader{from: bytes.NewReader(appendNumber([]byte{chunkData}, maxChunk+1))}
+	chunks := chunkReader{from: readerStream{bytes.NewReader(appendNumber([]byte{chunkData}, maxChunk+1))}}
 	if _, _, err := chunks.next(); err == nil || errors.Is(err, io.ErrUnexpectedEOF) {
 		t.Errorf("got %v", err)
 	}

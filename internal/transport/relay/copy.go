@@ -3,7 +3,6 @@ package relay
 import (
 	"context"
 	"io"
-	"net/http"
 	"net/netip"
 
 	"github.com/placewell/placewell/internal/transport/header"
@@ -33,10 +32,13 @@ func ParseRequest(encoded []byte) (Request, error) {
 func ServeCopy(ctx context.Context, request, reply []byte, run Runner) ([]byte, error) {
 	return Serve(ctx, request, reply, func(ctx context.Context, x *Exchange) (Result, error) {
 		x.request.atomic = true
-		x.stream = struct {
-			io.Reader
-			io.Writer
-		}{http.NoBody, io.Discard}
+		x.stream = noStream{}
 		return run(ctx, x)
 	})
 }
+
+// noStream is empty, and drops what it is written.
+type noStream struct{}
+
+func (noStream) Swap([]byte) ([]byte, error)  { return nil, io.EOF }
+func (noStream) WriteAfter(_, _ []byte) error { return nil }

@@ -122,7 +122,7 @@ type forwarder struct {
 
 func (f *forwarder) run() error {
 	defer f.stopUpload()
-	chunks := chunkReader{from: f.stream, narrow: f.narrow}
+	chunks := chunkReader{from: f.stream}
 	defer chunks.free()
 	for {
 		kind, payload, err := chunks.next()
@@ -132,7 +132,7 @@ func (f *forwarder) run() error {
 		if err == nil {
 			err = f.handle(kind, payload)
 		}
-		if err == nil && f.started && !chunks.atHand() {
+		if err == nil && f.started && chunks.hasPaused() {
 			err = f.client.Flush()
 		}
 		if err != nil {
@@ -173,19 +173,15 @@ func (f *forwarder) handle(kind byte, payload []byte) error {
 func (f *forwarder) upload(from io.Reader, trailer func() http.Header) {
 	read, stream, narrow := make(chan struct{}), f.stream, f.narrow
 	f.read = read
-	send := func(chunk []byte) error {
-		_, err := stream.Write(chunk)
-		return err
-	}
 	go func() {
 		var last []byte
-		if err := sendData(from, narrow, send); err != nil {
+		if err := sendData(from, narrow, stream.WriteAfter); err != nil {
 			last = appendChunk(nil, chunkBroken, []byte(err.Error()))
 		} else {
 			last = appendChunk(nil, chunkEnd, appendHeader(nil, trailer()))
 		}
 		close(read)
-		_ = send(last) // fails only if the call has ended, which run reports
+		_, _ = stream.Write(last) // fails only if the call has ended, which run reports
 	}()
 }
 

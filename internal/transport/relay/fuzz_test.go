@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"bufio"
 	"bytes"
 	"io"
 	"maps"
@@ -87,7 +86,7 @@ func FuzzChunks(f *testing.F) {
 	f.Add(appendChunk(appendChunk(nil, chunkData, []byte("data")), chunkEnd, []byte{0}))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		var got bytes.Buffer
-		x := Exchange{stream: bufio.NewReadWriter(bufio.NewReader(bytes.NewReader(b)), nil)}
+		x := Exchange{stream: readerStream{bytes.NewReader(b)}}
 		if _, err := x.receive(got.Write); got.Len() > len(b) || err == nil && !bytes.Contains(b, []byte{chunkEnd}) {
 			t.Fatalf("%x gave %x, %v", b, got.Bytes(), err)
 		}

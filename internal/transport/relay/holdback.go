@@ -16,7 +16,7 @@ const (
 
 var largeHolds atomic.Int32
 
-// piece is the most data that the exchange sends in one chunk.
+// piece is the most data that waits for a flush, once the response is streamed.
 func (x *Exchange) piece() int {
 	if x.narrow {
 		return narrowPiece

@@ -16,7 +16,7 @@ import (
 
 // receive passes what the client sends to write, and returns the trailer.
 func (x *Exchange) receive(write func([]byte) (int, error)) (http.Header, error) {
-	chunks := chunkReader{from: x.stream, narrow: x.narrow}
+	chunks := chunkReader{from: x.stream}
 	defer chunks.free()
 	for {
 		kind, payload, err := chunks.next()
@@ -57,7 +57,7 @@ func newBody(ctx context.Context, x *Exchange, r *http.Request) *body {
 	b.start = sync.OnceFunc(func() {
 		go func() {
 			defer context.AfterFunc(ctx, func() { b.end(ctx.Err()) })()
-			err := x.send(appendChunk(nil, chunkWantBody, nil))
+			err := x.send(appendChunk(nil, chunkWantBody, nil), nil)
 			if err == nil {
 				b.trailer, err = x.receive(b.offer)
 			}

@@ -51,7 +51,7 @@ func (x *Exchange) WriteHeader(status int) {
 	case status >= http.StatusOK || status == http.StatusSwitchingProtocols:
 		x.fixHead(status)
 	default:
-		x.sendInTime(appendChunk(nil, chunkInterim, appendHead(nil, status, x.header)))
+		x.sendInTime(appendChunk(nil, chunkInterim, appendHead(nil, status, x.header)), nil)
 	}
 }
 
@@ -91,6 +91,10 @@ func write[T string | []byte](x *Exchange, p T) (int, error) {
 	}
 	written := 0
 	for x.err == nil {
+		if bulk, isBytes := any(p[written:]).([]byte); isBytes && x.Streaming() && len(x.pending.B) == 0 && len(bulk) >= x.piece() {
+			written += x.sendBody(nil, bulk)
+			break
+		}
 		held := len(x.pending.B) - x.headSize
 		n := min(len(p)-written, x.holdLimit(held+len(p)-written)-held)
 		x.pending.B = append(buffer.Grow(x.pending.B, n), p[written:written+n]...)
@@ -126,19 +130,30 @@ func (x *Exchange) flush() {
 	}
 	x.beginStreaming()
 	head, body := x.pending.B[:x.headSize], x.pending.B[x.headSize:]
-	chunks := buffer.Get(len(head) + min(len(body), x.piece()) + 16)
+	if len(head) > 0 {
+		head = withContentType(head, body)
+	}
+	x.sendBody(head, body)
+	x.releaseHold()
+}
+
+// sendBody sends the response's head, unless that is empty, and some of its body. It returns how much of that has gone.
+func (x *Exchange) sendBody(head, body []byte) (sent int) {
+	chunks := buffer.Get(len(head) + 2*maxChunkHead)
 	defer chunks.Free()
 	if len(head) > 0 {
-		chunks.B = appendChunk(chunks.B, chunkHead, withContentType(head, body))
-	}
-	for piece := range slices.Chunk(body, x.piece()) {
-		x.sendInTime(appendChunk(chunks.B, chunkData, piece))
-		chunks.B = chunks.B[:0]
+		chunks.B = appendChunk(chunks.B, chunkHead, head)
 	}
 	if len(body) == 0 {
-		x.sendInTime(chunks.B)
+		x.sendInTime(chunks.B, nil)
 	}
-	x.releaseHold()
+	for piece := range slices.Chunk(body, roomAfter(len(body), x.narrow)) {
+		if x.sendInTime(appendDataHead(chunks.B, len(piece)), piece); x.err == nil {
+			sent += len(piece)
+		}
+		chunks.B = chunks.B[:0]
+	}
+	return sent
 }
 
 // withContentType decides the Content-Type of a stream from what precedes its first flush, as
@@ -158,11 +173,11 @@ func withContentType(head, body []byte) []byte {
 }
 
 // sendInTime is send within the write deadline. A failure is left in x.err.
-func (x *Exchange) sendInTime(chunks []byte) {
+func (x *Exchange) sendInTime(chunks, data []byte) {
 	x.flushing.Store(true)
 	defer x.flushing.Store(false)
 	if x.checkDeadline(); x.err == nil {
-		x.err = x.send(chunks)
+		x.err = x.send(chunks, data)
 	}
 }
 

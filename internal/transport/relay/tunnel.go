@@ -93,7 +93,7 @@ func (x *Exchange) splice(t *tunnel, head []byte) {
 		}
 		head = appendHead(nil, response.StatusCode, response.Header)
 	}
-	if x.send(appendChunk(nil, chunkUpgrade, head)) != nil {
+	if x.send(appendChunk(nil, chunkUpgrade, head), nil) != nil {
 		return
 	}
 	go func() {

@@ -3,23 +3,26 @@ package rpc
 import (
 	"container/list"
 	"context"
+
+	"github.com/placewell/placewell/internal/transport/buffer"
 )
 
 // framesPerTurn is how much of a large message is queued before the next sender has its turn. Most
 // messages fit one turn, so the peer holds few that are half received, and none holds up the others.
 const framesPerTurn = 8
 
-// outgoing is a message, of which rest has yet to be queued.
+// outgoing is a message, of which head and rest have yet to be queued. Only one that fits a frame may have a head.
 type outgoing struct {
-	header header
-	rest   []byte
-	size   int
+	header     header
+	head, rest []byte
+	size       int
 }
 
 // appendNext appends the message's next frame to queue, and reports whether that was its last.
 func (m *outgoing) appendNext(queue []byte) (_ []byte, last bool) {
-	if len(m.rest) <= maxPayload {
-		return appendFrame(queue, m.header, m.rest), true
+	if size := len(m.head) + len(m.rest); size <= maxPayload {
+		queue = m.header.append(buffer.Grow(queue, headerSize+size), size)
+		return append(append(queue, m.head...), m.rest...), true
 	}
 	part := m.header
 	part.flags |= flagMore

@@ -11,7 +11,7 @@ func TestBlockedSendersAreWokenOnlyWhenTheirMessageIsQueued(t *testing.T) {
 	var all []*blocked
 	for id, frames := range []int{framesPerTurn + 1, 2, 1} {
 		size := frames * maxPayload
-		b := &blocked{outgoing: outgoing{header{id: uint32(id)}, make([]byte, size), size}, done: make(chan struct{})}
+		b := &blocked{outgoing: outgoing{header: header{id: uint32(id)}, rest: make([]byte, size), size: size}, done: make(chan struct{})}
 		line.waiting.PushBack(b)
 		all = append(all, b)
 	}

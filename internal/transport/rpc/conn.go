@@ -9,8 +9,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/cores"
 	"github.com/placewell/placewell/internal/base/lifetime"
 	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/transport/batchpoll"
 )
 
 var (
@@ -34,6 +36,7 @@ type Conn struct {
 	closing  atomic.Bool // err is set
 	// unanswered says that a ping has been out for a tick; see Patience.Probe.
 	unanswered atomic.Bool
+	pressure   atomic.Uint32
 
 	mu       sync.Mutex
 	calls    table[call]
@@ -90,6 +93,9 @@ func (c *Conn) InFlight() int { return int(c.inFlight.Load()) }
 // Responsive reports whether the connection is a good one for a new call: it is
 // open, and the server has not left a ping unanswered.
 func (c *Conn) Responsive() bool { return !c.suspect.Load() && !c.closing.Load() }
+
+// Pressure returns the Server.Pressure that came with the last reply.
+func (c *Conn) Pressure() cores.Pressure { return cores.Pressure(c.pressure.Load()) }
 
 // ShutDown reports whether the server has said that it is shutting down.
 func (c *Conn) ShutDown() bool { return errors.Is(c.Err(), errClosing) }
@@ -152,6 +158,9 @@ func (c *Conn) call(ctx context.Context, h header, request, reply []byte) ([]byt
 			*k = call{done: k.done}
 			c.idle.Put(k)
 		}()
+	}
+	if h.delay() != 0 && k.err == nil {
+		batchpoll.GiveWay()
 	}
 	if k.err == nil {
 		NoteQueued(ctx, k.queued())

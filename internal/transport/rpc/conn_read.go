@@ -4,8 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
+
+	"github.com/placewell/placewell/internal/transport/buffer"
 )
 
 // read is the goroutine of the connection. When it stops, it settles every call.
@@ -74,12 +75,13 @@ func (c *Conn) receiveReply(k *call, h header, payload []byte) error {
 	if k.size+len(payload) > MaxMessage || more && (h.number < 0 || h.number > MaxMessage) {
 		return fmt.Errorf("a reply is over the limit of %d bytes", MaxMessage)
 	}
-	if more && k.size == 0 {
-		k.reply = slices.Grow(k.reply, int(h.number))
+	if size := len(k.reply) + int(h.number); more && k.size == 0 && size > cap(k.reply) {
+		k.reply = append(buffer.Get(size).B, k.reply...)
 	}
 	k.size += len(payload)
 	k.reply = append(k.reply, payload...)
 	if !more {
+		c.pressure.Store(uint32(h.flags >> pressureShift & pressureMask))
 		k.ran = time.Duration(h.number)
 		// The reply to a Detour may have been deferred until a ping, so its time says nothing of the server.
 		if !k.detour {

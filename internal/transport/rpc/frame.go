@@ -47,7 +47,12 @@ const (
 	flagWaiting
 	// flagNarrow marks a stream that should hold little memory; see narrowWindow.
 	flagNarrow
+	// flagDeclinable marks a kindCall as Coalescing.Declinable says. Members of v0.8.0 never send it, and ignore it.
+	flagDeclinable = flagWaiting
 )
+
+// A reply has the server's cores.Pressure in place of the last three of those flags. Members of v0.8.0 send 0, and ignore it.
+const pressureShift, pressureMask = 1, 7
 
 type header struct {
 	kind   kind
@@ -58,12 +63,15 @@ type header struct {
 }
 
 func appendFrame(b []byte, h header, payload []byte) []byte {
-	b = binary.LittleEndian.AppendUint32(buffer.Grow(b, headerSize+len(payload)), uint32(len(payload)))
+	return append(h.append(buffer.Grow(b, headerSize+len(payload)), len(payload)), payload...)
+}
+
+func (h header) append(b []byte, length int) []byte {
+	b = binary.LittleEndian.AppendUint32(b, uint32(length))
 	b = append(b, byte(h.kind), h.flags)
 	b = binary.LittleEndian.AppendUint16(b, h.op)
 	b = binary.LittleEndian.AppendUint32(b, h.id)
-	b = binary.LittleEndian.AppendUint64(b, uint64(h.number))
-	return append(b, payload...)
+	return binary.LittleEndian.AppendUint64(b, uint64(h.number))
 }
 
 // frameReader cuts a byte stream into frames. Its buffer starts small, since

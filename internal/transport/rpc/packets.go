@@ -22,10 +22,14 @@ const (
 
 // Coalescing makes calls whose request and reply may each wait for up to Delay, to share
 // a packet with other messages. They do so only on a busy link,
-// and for no longer than two of its round trips.
+// and for no longer than two of its round trips. On one processor, the handler
+// and then the caller also let the work of calls without a Delay go first.
 type Coalescing struct {
 	*Conn
 	Delay time.Duration
+	// Declinable says that the caller will try again after a refusal, and at last without this. The
+	// server may then refuse a call that it could run, because others would do better.
+	Declinable bool
 }
 
 // Call is Conn.Call.
@@ -47,7 +51,18 @@ func (c Coalescing) Open(ctx context.Context, s *Stream, op uint16, request, rep
 	return c.open(ctx, s, h, request)
 }
 
-func (c Coalescing) flags() uint8 { return uint8(min(c.Delay/delayUnit, mostDelayUnits)) << delayShift }
+func (c Coalescing) flags() (flags uint8) {
+	if c.Declinable {
+		flags = flagDeclinable
+	}
+	return flags | uint8(min(c.Delay/delayUnit, mostDelayUnits))<<delayShift
+}
+
+// Declinable returns the caller's Coalescing.Declinable, given the handler's context.
+func Declinable(ctx context.Context) bool {
+	k, ok := ctx.Value(servedKey{}).(*served)
+	return ok && k.declinable
+}
 
 func (h header) delay() time.Duration { return time.Duration(h.flags>>delayShift) * delayUnit }
 

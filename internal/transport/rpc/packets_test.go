@@ -47,7 +47,7 @@ func TestDelayedCallsGetTheirOwnReplies(t *testing.T) {
 			for range 200 {
 				request := randomBytes(random, []int{0, 700, 700, 700, 8000, 40000}[random.IntN(6)])
 				delay := time.Duration(random.IntN(4)) * time.Millisecond
-				if reply, err := (Coalescing{conn, delay}).Call(t.Context(), 0, request, nil); err != nil || !bytes.Equal(reply, request) {
+				if reply, err := (Coalescing{Conn: conn, Delay: delay}).Call(t.Context(), 0, request, nil); err != nil || !bytes.Equal(reply, request) {
 					t.Errorf("%d bytes came back as %d others, and %v", len(request), len(reply), err)
 				}
 			}

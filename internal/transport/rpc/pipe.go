@@ -63,6 +63,26 @@ func (p *pipe) read(b []byte) (int, error) {
 	p.awaitData()
 	n := copy(b, p.unread[p.offset:])
 	p.offset += n
+	return n, p.endRead(n)
+}
+
+// swap is Pipe.Swap.
+func (p *pipe) swap(spent []byte) ([]byte, error) {
+	if len(spent) < keptCapacity/2 {
+		spent = trimmed(spent) // The stream has become quiet.
+	}
+	p.mu.Lock()
+	p.awaitData()
+	arrived := p.unread
+	if p.offset > 0 {
+		arrived = arrived[:copy(arrived, arrived[p.offset:])]
+	}
+	p.unread, p.offset = spent[:0], 0
+	return arrived, p.endRead(len(arrived))
+}
+
+// endRead gives credit for n bytes, and releases mu. If there were none, it says why.
+func (p *pipe) endRead(n int) error {
 	p.freeIfSpent()
 	var credit int
 	if p.owed += n; p.owed >= int(p.creditStep) && !p.eof && p.err == nil {
@@ -77,22 +97,24 @@ func (p *pipe) read(b []byte) (int, error) {
 		p.out.control(header{kind: kindWindow, id: p.id, number: int64(credit)}, nil)
 	}
 	if n > 0 {
-		return n, nil
+		return nil
 	}
-	return 0, err
+	return err
 }
 
-func (p *pipe) write(ctx context.Context, b []byte) (int, error) {
-	written := 0
-	for written < len(b) {
-		n, err := p.spend(min(len(b)-written, maxPayload))
-		if err == nil {
-			_, err = p.out.message(ctx, header{kind: kindData, id: p.id}, b[written:written+n], false)
-		}
+// write sends head and then b, and returns how much of b it has sent.
+func (p *pipe) write(ctx context.Context, head, b []byte) (written int, _ error) {
+	for len(head) > 0 || written < len(b) {
+		n, err := p.spend(min(len(head)+len(b)-written, maxPayload))
 		if err != nil {
 			return written, err
 		}
-		written += n
+		m := outgoing{header: header{kind: kindData, id: p.id}, head: head[:min(n, len(head))]}
+		m.rest = b[written : written+n-len(m.head)]
+		if _, err := p.out.send(ctx, m, false); err != nil {
+			return written, err
+		}
+		head, written = head[len(m.head):], written+len(m.rest)
 	}
 	return written, nil
 }

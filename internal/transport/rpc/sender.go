@@ -70,14 +70,19 @@ func newSender(s *socket) *sender {
 	return out
 }
 
-// message queues a call, a reply or a stream's bytes, and returns the batch of its last frame.
+// message queues a call or a reply, and returns the batch of its last frame.
 // After an error that frame was not queued.
 //
 // Busy says that other calls are under way: then the goroutines that are ready run first,
 // so that their frames share the write. On one core nothing else batches them.
 func (s *sender) message(ctx context.Context, h header, payload []byte, busy bool) (batch uint64, err error) {
-	m, line := outgoing{header: h, rest: payload, size: len(payload)}, &s.messages
-	if len(payload) > maxPayload || h.kind == kindData {
+	return s.send(ctx, outgoing{header: h, rest: payload, size: len(payload)}, busy)
+}
+
+// send is message for a stream's bytes too.
+func (s *sender) send(ctx context.Context, m outgoing, busy bool) (batch uint64, err error) {
+	h, line := m.header, &s.messages
+	if m.size > maxPayload || h.kind == kindData {
 		line = &s.bulk
 	}
 	s.mu.Lock()

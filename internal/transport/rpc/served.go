@@ -19,6 +19,7 @@ type served struct {
 	op         uint16
 	streamed   bool
 	narrow     bool
+	declinable bool
 	delay      uint8 // the flags that say how long its reply may wait
 	request    *buffer.Buffer
 	scratch    *buffer.Buffer // behind the handler's reply, unless that lies after the request
@@ -46,6 +47,14 @@ func RoomFor(ctx context.Context, reply []byte, size int) []byte {
 	k.freeScratch()
 	k.scratch = buffer.Get(size)
 	return k.scratch.B
+}
+
+// RecycleReply gives up a reply that has outgrown its room, so that its memory is used again once it has been sent.
+func RecycleReply(ctx context.Context, room, reply []byte) {
+	if k, ok := ctx.(*served); ok && cap(reply) > cap(room) {
+		k.freeScratch()
+		k.scratch = &buffer.Buffer{B: reply}
+	}
 }
 
 func (k *served) freeScratch() {

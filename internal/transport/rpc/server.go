@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/cores"
 	"github.com/placewell/placewell/internal/base/lifetime"
 	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/transport/buffer"
@@ -49,6 +50,8 @@ type Server struct {
 	DrainOver time.Duration
 	// Patient lifts the limit on the time to greet. It is for a socket pair, either end of which may be paused.
 	Patient bool
+	// Pressure, if set, is called for each reply, which tells the caller. It must not wait.
+	Pressure func() cores.Pressure
 	// Witness, if set, sees each call of an operator before it runs, and may wait. An error ends the call.
 	Witness func(context.Context, OperatorCall) error
 
@@ -147,7 +150,7 @@ func (s *Server) ServeConn(conn net.Conn) {
 		return
 	}
 	serving := &session{
-		life: ctx, out: newSender(sock), binding: bound, workers: &s.workers, slow: &s.slow,
+		life: ctx, out: newSender(sock), binding: bound, workers: &s.workers, slow: &s.slow, pressure: s.Pressure,
 		anonymous: !peer.Local && peer.Role == "",
 		parts:     map[uint32]*buffer.Buffer{},
 	}

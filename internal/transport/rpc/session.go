@@ -8,8 +8,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/cores"
 	"github.com/placewell/placewell/internal/base/lifetime"
 	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/transport/batchpoll"
 	"github.com/placewell/placewell/internal/transport/buffer"
 )
 
@@ -23,6 +25,7 @@ type session struct {
 	out       *sender
 	workers   *workers
 	slow      *lifetime.SlowList
+	pressure  func() cores.Pressure
 	anonymous bool
 	offset    windowedMin // for KeepDeadline
 
@@ -123,7 +126,7 @@ func (s *session) receiveCall(h header, payload []byte) error {
 
 func (s *session) start(h header, request *buffer.Buffer) error {
 	k := &served{session: s, id: h.id, op: h.op, streamed: h.flags&flagStream != 0, request: request}
-	k.delay, k.narrow = h.flags>>delayShift<<delayShift, h.flags&flagNarrow != 0
+	k.delay, k.narrow, k.declinable = h.flags>>delayShift<<delayShift, h.flags&flagNarrow != 0, h.flags&flagDeclinable != 0
 	if h.number > 0 {
 		k.Until = time.Now().Add(time.Duration(h.number))
 	}
@@ -162,6 +165,9 @@ func (s *session) admit(k *served) (bool, error) {
 
 // serve runs a call on a worker.
 func (s *session) serve(k *served) {
+	if k.delay != 0 {
+		batchpoll.GiveWay()
+	}
 	k.began = time.Since(epoch)
 	var reply []byte
 	err := errNoReturn
@@ -192,7 +198,11 @@ func (k *served) answer(reply []byte, err error) (header, []byte) {
 	if err != nil {
 		return errorFrame(k.id, err)
 	}
-	return header{kind: kindReply, flags: k.delay, id: k.id, number: int64(k.workSince(k.began))}, reply
+	flags := k.delay
+	if pressure := k.session.pressure; pressure != nil {
+		flags |= uint8(pressure()) << pressureShift
+	}
+	return header{kind: kindReply, flags: flags, id: k.id, number: int64(k.workSince(k.began))}, reply
 }
 
 func (s *session) reply(h header, payload []byte) {

@@ -1,9 +1,20 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"io"
 )
+
+// A Pipe is either end of a Stream. Its own methods spare bulk data a copy.
+type Pipe interface {
+	io.ReadWriter
+	// Swap is Read, but returns all that has arrived, in a buffer that is then the caller's.
+	// It takes over spent, which is nil or an earlier result.
+	Swap(spent []byte) ([]byte, error)
+	// WriteAfter writes head and then b.
+	WriteAfter(head, b []byte) error
+}
 
 // Stream is a call that also carries bytes in both directions. A writer waits
 // while the other end has 256 KiB unread, and other calls go on meanwhile. One
@@ -42,13 +53,22 @@ func (c *Conn) open(ctx context.Context, s *Stream, h header, request []byte) er
 // or else the error of Result.
 func (s *Stream) Read(b []byte) (int, error) {
 	n, err := s.pipe.read(b)
+	return n, s.explain(err, io.EOF)
+}
+
+// Swap implements Pipe.
+func (s *Stream) Swap(spent []byte) ([]byte, error) {
+	arrived, err := s.pipe.swap(spent)
+	return arrived, s.explain(err, io.EOF)
+}
+
+// explain replaces an error of the pipe by that of Result, or by ended if the handler has succeeded.
+func (s *Stream) explain(err, ended error) error {
 	if err == nil {
-		return n, nil
+		return nil
 	}
-	if _, err := s.Result(); err != nil {
-		return 0, err
-	}
-	return 0, io.EOF
+	_, err = s.Result()
+	return cmp.Or(err, ended)
 }
 
 // AwaitData waits until Read would not, and reports whether it would give bytes.
@@ -60,18 +80,20 @@ func (s *Stream) AwaitData() bool {
 
 // Write sends bytes to the handler. If the call has ended, it returns the error
 // of Result, or io.ErrClosedPipe if the handler succeeded without them.
-func (s *Stream) Write(b []byte) (int, error) {
+func (s *Stream) Write(b []byte) (int, error) { return s.write(nil, b) }
+
+// WriteAfter implements Pipe.
+func (s *Stream) WriteAfter(head, b []byte) error {
+	_, err := s.write(head, b)
+	return err
+}
+
+func (s *Stream) write(head, b []byte) (int, error) {
 	if s.writeDone {
 		return 0, errWriteEnd
 	}
-	n, err := s.pipe.write(s.call.ctx, b)
-	if err == nil {
-		return n, nil
-	}
-	if _, err := s.Result(); err != nil {
-		return n, err
-	}
-	return n, io.ErrClosedPipe
+	n, err := s.pipe.write(s.call.ctx, head, b)
+	return n, s.explain(err, io.ErrClosedPipe)
 }
 
 // CloseWrite makes the handler read io.EOF after what has been written. If the
@@ -112,7 +134,7 @@ func (s *Stream) Close() error {
 
 // StreamOf returns the handler's end of a Stream, given the handler's context.
 // It fails once that context is done. It is nil if the call was made by Call.
-func StreamOf(ctx context.Context) io.ReadWriter {
+func StreamOf(ctx context.Context) Pipe {
 	k, ok := ctx.Value(servedKey{}).(*served)
 	if !ok || !k.streamed {
 		return nil
@@ -142,4 +164,11 @@ type handlerStream struct {
 }
 
 func (s handlerStream) Read(b []byte) (int, error)  { return s.pipe.read(b) }
-func (s handlerStream) Write(b []byte) (int, error) { return s.pipe.write(s.ctx, b) }
+func (s handlerStream) Write(b []byte) (int, error) { return s.pipe.write(s.ctx, nil, b) }
+
+func (s handlerStream) Swap(spent []byte) ([]byte, error) { return s.pipe.swap(spent) }
+
+func (s handlerStream) WriteAfter(head, b []byte) error {
+	_, err := s.pipe.write(s.ctx, head, b)
+	return err
+}

@@ -44,7 +44,7 @@ func newScene(t testing.TB) *scene {
 		t.Fatal(err)
 	}
 	x := &scene{route: w.Routes[0], requests: map[string]*history.Request{}, Timeline: history.Timeline{
-		Origin: time.Unix(0, 0), FirstVersion: 1,
+		Origin: time.Unix(0, 0), End: 100 * s, FirstVersion: 1,
 		Rollouts: []history.Rollout{{
 			Do: workload.Rollout, Schema: workload.Same, Build: "b2",
 			Version: 2, Given: s, Cut: 70 * s, Exit: 72 * s, Returned: 72 * s,
@@ -161,6 +161,12 @@ func TestEachCheckCanFail(t *testing.T) {
 				history.Rollout{Do: workload.Rollback, Version: 4, Given: given, Cut: given + s, Returned: given + 2*s})
 		}
 	}
+	const scant = "version 3 serves, but could not be called good: it has answered 0 requests, and 20 are needed to call it good"
+	cutAt := func(cut time.Duration, said string) func(*scene) {
+		return func(x *scene) {
+			x.Rollouts = append(x.Rollouts, history.Rollout{Do: workload.Rollout, Version: 3, Given: 90 * s, Cut: cut, Returned: cut + 60*s, Err: said})
+		}
+	}
 	release := func(do string, undone, fails time.Duration) func(*scene) {
 		return func(x *scene) {
 			r := history.Rollout{Do: do, Build: "f1", Version: 3, Given: 90 * s, Cut: 92 * s, Returned: 105 * s, Undone: undone}
@@ -235,6 +241,9 @@ func TestEachCheckCanFail(t *testing.T) {
 		"one that says so before the rollback":    {overtake(96*s, "version 3 was overtaken by a rollback, version 4"), NoFailure},
 		"one that names another rollback":         {overtake(92*s, "version 3 was overtaken by a rollback, version 5"), NoFailure},
 		"one that fails otherwise at that moment": {overtake(92*s, "no"), NoFailure},
+		"one with no traffic left to judge it by": {cutAt(101*s, scant), ""},
+		"one that says so while traffic goes on":  {cutAt(95*s, scant), NoFailure},
+		"one that fails otherwise after it":       {cutAt(101*s, "no"), NoFailure},
 		"a bad release undone":                    {release(workload.BadRelease, 95*s, 93*s), ""},
 		"a bad release that stays":                {release(workload.BadRelease, 0, 93*s), BadIsUndone},
 		"failing after its rollback":              {release(workload.BadRelease, 95*s, 97*s), ComesBack},

@@ -88,6 +88,11 @@ func (c *Collector) addAttempt(f *finding, a *history.Attempt) {
 		if span.Build = cmp.Or(span.Build, build); span.Build != build {
 			f.accuse(OneVersion, fmt.Sprintf("version %d also answered as %s", version, span.Build))
 		}
+		if f.unpriced {
+			span.Unpriced = f.ID
+		} else if f.underpriced {
+			span.Underpriced = f.ID
+		}
 	}
 	c.host.Versions[version] = span
 }

@@ -130,6 +130,8 @@ type Span struct {
 	// start of a request that it served.
 	First, Last     time.Duration
 	FirstID, LastID string
+	// Unpriced and Underpriced are the IDs of requests whose answers were so, if any were.
+	Unpriced, Underpriced string
 }
 
 // Failure is a request that was not done.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -127,8 +128,29 @@ func (v Violations) checkBuilds(hosts []Host, t *history.Timeline) {
 			} else if cmp.Or(span.Build, want) != want {
 				v.add(OneVersion, "version %d answered as %s, but was deployed as %s", version, span.Build, want)
 			}
+			if earlier := t.FirstIsEarlier && span.Build == FirstBuild; span.Unpriced != "" && !earlier {
+				v.add(NeverWrong, "version %d gave %s no price", version, span.Unpriced)
+			}
+			underprices := func(r history.Rollout) bool { return r.How == synth.WrongAnswers && r.Build == span.Build }
+			if span.Underpriced != "" && !slices.ContainsFunc(t.Rollouts, underprices) {
+				v.add(NeverWrong, "version %d gave %s too low a price", version, span.Underpriced)
+			}
 		}
 	}
+}
+
+// flawOnCopies is how the verdict on copies of requests names each flaw that they can show.
+var flawOnCopies = map[string]*regexp.Regexp{
+	synth.Fails:        regexp.MustCompile(`differs in status\b`),
+	synth.WrongAnswers: regexp.MustCompile(`differs in answer:price\b`),
+	synth.WrongWrites:  regexp.MustCompile(`differs in write:`),
+	synth.Slow:         regexp.MustCompile(`takes \S+ instead of`),
+	synth.Costly:       regexp.MustCompile(`takes \S+ instead of`),
+}
+
+func droppedForItsFlaw(r history.Rollout) bool {
+	_, verdict, _ := strings.Cut(r.Err, "was dropped: on copies of requests")
+	return flawOnCopies[r.How] != nil && flawOnCopies[r.How].MatchString(verdict)
 }
 
 // checkRollouts holds a command to its word, unless a fault was at work.
@@ -147,8 +169,10 @@ func (v Violations) checkRollouts(t *history.Timeline) {
 			return back.Do == workload.Rollback && back.Cut > r.Cut && back.Given <= r.Returned &&
 				strings.HasSuffix(r.Err, fmt.Sprintf("version %d was overtaken by a rollback, version %d", r.Version, back.Version))
 		})
-		stopped := r.Undone != 0 || r.Do == workload.BadRelease && r.Cut == 0
-		mayFail := r.Do == workload.BadBuild || stopped || faulty || overtaken || recalled
+		stopped := r.Undone != 0 || r.Do == workload.BadRelease && r.Cut == 0 && droppedForItsFlaw(r)
+		// The runtime rightly doubts a version whose traffic stops at its cut, and here the trial stopped it.
+		unjudged := r.Cut != 0 && r.Cut >= t.End-cutSlack && strings.Contains(r.Err, "are needed to call it good")
+		mayFail := r.Do == workload.BadBuild || stopped || faulty || overtaken || recalled || unjudged
 		if r.Do == workload.Rollback {
 			// Going back over a change of schema is refused if the old build could misread.
 			mayFail = mayFail || len(schemas) == 0 || schemas[len(schemas)-1] != workload.Same
@@ -200,12 +224,8 @@ func (v Violations) checkFailures(failures []Failure, t *history.Timeline) {
 		}
 		// A bad release fails requests until its rollback, and checkRollouts sees that there is one.
 		meant := func(r history.Rollout) bool {
-			after := cutSlack
-			if r.How == synth.Leaks { // It starves its machines, which must then recover.
-				after = Recovery
-			}
-			return r.Do == workload.BadRelease && r.Cut != 0 && (f.OnPurpose() || r.How == synth.Leaks) &&
-				f.Ended >= r.Cut-cutSlack && f.Due <= cmp.Or(r.Undone, history.Never)+after
+			return r.Do == workload.BadRelease && r.Cut != 0 && f.OnPurpose() &&
+				f.Ended >= r.Cut-cutSlack && f.Due <= cmp.Or(r.Undone, history.Never)+cutSlack
 		}
 		check := NoFailure
 		switch during := DuringFault(t, f.Due, f.Ended); {

@@ -6,19 +6,16 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/placewell/placewell/internal/trial/counter"
 	"github.com/placewell/placewell/internal/trial/history"
+	"github.com/placewell/placewell/internal/trial/synth"
 	"github.com/placewell/placewell/internal/trial/workload"
 )
 
 // statuses holds the status that goes with each outcome but done.
 var statuses = map[string]int{history.Refused: 503, history.Failed: 500, history.Unknown: 504, history.Running: 409}
-
-// badRelease begins the label of a build that may be wrong on purpose. checkRollouts sees that it does not stay.
-const badRelease = "f"
 
 // finding is what one request shows by itself.
 type finding struct {
@@ -29,6 +26,8 @@ type finding struct {
 	start, end time.Duration
 	// aborted is set if the request's transaction wrote nothing.
 	aborted bool
+	// These are the two wrong prices that some builds give. Only checkBuilds knows which may.
+	unpriced, underpriced bool
 	// counts holds its state operations, with results if fate.Build is set.
 	counts []workload.Count
 }
@@ -67,13 +66,12 @@ func examine(r *history.Request) finding {
 	}
 	want := r.Route.Expect(answer.Build, r.Key, r.ID)
 	f.fate.Runs, f.counts = want.Runs, want.Counts
-	// In a trial of an upgrade, the first build is the last release's, which gives no price.
-	unpriced := answer.Price == 0 && answer.Build == "b1"
+	f.unpriced, f.underpriced = answer.Price == 0, answer.Price == want.Price-synth.Underpricing
 	switch {
 	case answer.Build == "":
 	case answer.Digest != want.Digest:
 		f.accuse(OneVersion, "the digest should be "+want.Digest)
-	case answer.Price != want.Price && !unpriced && !strings.HasPrefix(answer.Build, badRelease):
+	case answer.Price != want.Price && !f.unpriced && !f.underpriced:
 		f.accuse(NeverWrong, fmt.Sprint("the price should be ", want.Price))
 	case !sameOperations(answer.Counts, want.Counts):
 		f.accuse(NeverWrong, "the counts do not list the request's state operations")

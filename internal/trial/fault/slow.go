@@ -2,6 +2,7 @@ package fault
 
 import (
 	"context"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"syscall"
@@ -10,14 +11,26 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/placewell/placewell/internal/trial/local"
+	"github.com/placewell/placewell/internal/trial/workload"
 )
 
 // slowPeriod is the time in which a slow member runs once and is held up once.
 const slowPeriod = 3 * time.Millisecond
 
-// slow leaves each member a part in factor of its time.
-func (in *Injector) slow(members []*local.Member, factor float64) (undo func() error) {
-	free := time.Duration(float64(slowPeriod) / factor)
+// A rhythm returns how long a slow member is next held up, and how long it then runs.
+type rhythm func() (held, free time.Duration)
+
+func rhythmOf(e workload.Event) rhythm {
+	return func() (held, free time.Duration) {
+		if held = slowPeriod - time.Duration(float64(slowPeriod)/e.Factor); e.StallMS > 0 {
+			held = workload.Seconds(e.StallMS / 1000 * (0.5 + rand.Float64()))
+		}
+		return held, time.Duration(float64(held) / (e.Factor - 1))
+	}
+}
+
+// slow leaves each member a part of its time.
+func (in *Injector) slow(members []*local.Member, next rhythm) (undo func() error) {
 	ctx, stop := context.WithCancel(in.lifetime)
 	var wg sync.WaitGroup
 	for _, m := range members {
@@ -26,10 +39,10 @@ func (in *Injector) slow(members []*local.Member, factor float64) (undo func() e
 		}
 		if len(m.Cores) > 0 && mayPreempt() {
 			for _, core := range m.Cores {
-				wg.Go(func() { occupy(ctx, core, free) })
+				wg.Go(func() { occupy(ctx, core, next) })
 			}
 		} else {
-			wg.Go(func() { stutter(ctx, m, free) })
+			wg.Go(func() { stutter(ctx, m, next) })
 		}
 	}
 	in.change(members, func(s *state) { s.impaired++ })
@@ -54,14 +67,15 @@ func mayPreempt() bool {
 }
 
 // occupy takes a core that a member has to itself, so that the kernel's work on its packets is slow too.
-func occupy(ctx context.Context, core int, free time.Duration) {
+func occupy(ctx context.Context, core int, next rhythm) {
 	var only unix.CPUSet
 	only.Set(core)
 	if preempt() != nil || unix.SchedSetaffinity(0, &only) != nil {
 		return // mayPreempt has passed, and the member runs on that core
 	}
 	for ctx.Err() == nil {
-		for began := time.Now(); time.Since(began) < slowPeriod-free; {
+		held, free := next()
+		for began := time.Now(); time.Since(began) < held; {
 			continue
 		}
 		nap(free)
@@ -69,7 +83,7 @@ func occupy(ctx context.Context, core int, free time.Duration) {
 }
 
 // stutter stops and continues the processes of a member that shares its cores.
-func stutter(ctx context.Context, m *local.Member, free time.Duration) {
+func stutter(ctx context.Context, m *local.Member, next rhythm) {
 	send := func(pids []int, s syscall.Signal) {
 		for _, pid := range pids {
 			_ = syscall.Kill(pid, s) // fails only if it has exited
@@ -80,12 +94,14 @@ func stutter(ctx context.Context, m *local.Member, free time.Duration) {
 		if server := m.PID(); server != 0 {
 			pids = local.Tree(server)
 		}
-		for listed := time.Now(); time.Since(listed) < time.Second && ctx.Err() == nil; nap(free) {
+		for listed := time.Now(); time.Since(listed) < time.Second && ctx.Err() == nil; {
+			held, free := next()
 			m.UnlessPaused(func() {
 				send(pids, syscall.SIGSTOP)
-				nap(slowPeriod - free)
+				nap(held)
 				send(pids, syscall.SIGCONT)
 			})
+			nap(free)
 		}
 	}
 }

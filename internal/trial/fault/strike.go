@@ -44,7 +44,7 @@ func (in *Injector) strike(e workload.Event, v victims, elsewhere func() error) 
 	case e.Do == workload.Partition || e.Do == workload.Loss:
 		undo, err = in.dropPackets(e, v)
 	case e.Do == workload.Slow:
-		undo = in.slow(members, e.Factor)
+		undo = in.slow(members, rhythmOf(e))
 	case e.Do == workload.Pause:
 		undo = in.pause(members)
 	case e.Do == workload.Kill || e.Do == workload.Wipe || e.Do == workload.OldDisk:
@@ -99,6 +99,8 @@ func (in *Injector) describe(e workload.Event, members []*local.Member) history.
 		if f.Do, f.Confined = e.Module+" "+e.How, false; e.How == synth.Blocks || e.How == synth.Deadlocks {
 			f.Routes = in.Workload.RoutesThrough(e.Module)
 		}
+	case workload.Slow:
+		f.Tolerated = e.Who.Kind == workload.Stores // A slow shard may delay requests, and must fail none.
 	case workload.Partition:
 		// A machine that still reaches the other managers must serve on.
 		f.Tolerated = e.From == workload.Leader && f.Confined && len(in.Cluster.Managers) > 1

@@ -36,8 +36,8 @@ type bundle struct {
 func binaries(dir string) string { return filepath.Join(dir, "bin") }
 
 // Prepare puts all that a host needs in a directory: this command, the placewell command,
-// and the builds of every Scenario, or else those of the workload's own events.
-func Prepare(ctx context.Context, s trial.Settings, dir string, ownEvents bool) (err error) {
+// and the builds of every Scenario, or else those of the workload's own events. A Scenario may have that many rollouts Before.
+func Prepare(ctx context.Context, s trial.Settings, dir string, ownEvents bool, before int) (err error) {
 	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
 		if _, err := os.Stat(filepath.Join(dir, bundleFile)); err != nil {
 			return fmt.Errorf("%s is neither empty nor an earlier bundle", dir)
@@ -45,7 +45,7 @@ func Prepare(ctx context.Context, s trial.Settings, dir string, ownEvents bool) 
 	}
 	b := bundle{Format: bundleFormat, Token: rand.Text(), OwnEvents: ownEvents, Settings: s}
 	if !ownEvents {
-		if s.File, err = (Scenario{Name: Full, Load: 1, SteadyS: 1, RolloutS: 1}).apply(s.File); err != nil {
+		if s.File, err = (Scenario{Name: Full, Load: 1, SteadyS: 1, RolloutS: 1, Before: before}).apply(s.File); err != nil {
 			return err
 		}
 	}

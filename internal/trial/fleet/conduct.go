@@ -94,9 +94,9 @@ func (c *conductor) open(ctx context.Context, fail context.CancelCauseFunc) erro
 		create.Stderr = c.Console
 		err = create.Run()
 	}
-	for _, role := range []string{managerRole, storeRole, nodeRole} {
+	for _, role := range []string{managerRole, storeRole, proxyRole, nodeRole} {
 		if err == nil {
-			c.hub.credentials[role], err = os.ReadFile(filepath.Join(c.dir(), role+".json"))
+			c.hub.credentials[credentialOf(role)], err = os.ReadFile(filepath.Join(c.dir(), credentialOf(role)))
 		}
 	}
 	if err != nil {
@@ -126,12 +126,8 @@ func (c *conductor) run(ctx context.Context) (*report.Report, error) {
 // found waits for every host, and makes a cluster of their members.
 func (c *conductor) found(ctx context.Context) error {
 	cluster := c.site.cluster
-	if err := c.hub.await(ctx, joinWithin, joined, made(joined)); err != nil {
-		return err
-	}
-	c.say("%d hosts have joined, for %d managers, %d shards and %d machines", len(c.Hosts), c.Managers, c.Shards, c.machines())
-	// Nodes start once the managers are founded.
-	ready := func(g *guest) bool { return g.steps[listening] || g.role == nodeRole }
+	// The other hosts are not needed until the store is filled.
+	ready := func(g *guest) bool { return g.steps[listening] || g.role != managerRole && g.role != storeRole }
 	if err := c.hub.await(ctx, joinWithin, "started their members", ready); err != nil {
 		return err
 	}
@@ -147,7 +143,11 @@ func (c *conductor) found(ctx context.Context) error {
 	if err := c.fillStore(ctx); err != nil {
 		return err
 	}
-	return c.hub.await(ctx, joinWithin, "started their nodes", made(listening))
+	if err := c.hub.await(ctx, joinWithin, "joined and started their members", made(listening)); err != nil {
+		return err
+	}
+	c.say("%d hosts have joined, for %d managers, %d shards and %d machines", len(c.Hosts), c.Managers, c.Shards, c.machines())
+	return nil
 }
 
 func (c *conductor) addShards(ctx context.Context, shards [][]*local.Member) error {
@@ -161,7 +161,7 @@ func (c *conductor) addShards(ctx context.Context, shards [][]*local.Member) err
 
 // Ready implements trial.Fleet.
 func (c *conductor) Ready(ctx context.Context) error {
-	if err := c.adding.Wait(); err != nil {
+	if err := errors.Join(c.adding.Wait(), c.awaitProxies(ctx)); err != nil {
 		return err
 	}
 	return c.startBackup(ctx)

@@ -93,6 +93,12 @@ func (c *conductor) figures(r *report.Report) *report.Hosts {
 		c.addRole(out, first, last, from, to, requests)
 	}
 	out.Figures = headline(r, steady, out.Roles)
+	for host := range c.Hosts {
+		if c.runsProxy(host) {
+			cores := mean(c.bySecond(host)[from:to], func(s sample) float64 { return s.Proxy })
+			out.Figures["proxy_us_a_request"] += report.Figure(cores * 1e6 / requests)
+		}
+	}
 	if c.BackupTo != "" {
 		out.Figures["backup_age_most_s"] = report.Figure(c.backupAge)
 	}

@@ -3,16 +3,20 @@ package fleet
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/testing/need"
 	"github.com/placewell/placewell/internal/trial"
 	"github.com/placewell/placewell/internal/trial/report"
 )
@@ -24,7 +28,7 @@ func prepared(t *testing.T, events ...event) string {
 	w["machine"], w["events"] = map[string]any{"module_memory_mib": 100}, events
 	w["traffic"].(map[string]any)["phases"] = []any{map[string]any{"seconds": 8, "load": 0.3, "mix": map[string]int{"order": 1, "look": 1}}}
 	dir := t.TempDir()
-	must.Pass(t, Prepare(t.Context(), trial.Settings{File: must.Have(json.Marshal(w))(t), MemoryScale: 0.1}, dir, true))
+	must.Pass(t, Prepare(t.Context(), trial.Settings{File: must.Have(json.Marshal(w))(t), MemoryScale: 0.1}, dir, true, 0))
 	return dir
 }
 
@@ -85,6 +89,65 @@ func TestEachHostStrikesItsOwnMembers(t *testing.T) {
 	}
 	if r.Attempts["no connect"] == 0 || r.Faults[0].During.Requests == 0 {
 		t.Errorf("the clients never met the dead machine: %v, %+v", r.Attempts, r.Faults[0])
+	}
+}
+
+func TestTheTrafficGoesThroughProxies(t *testing.T) {
+	t.Parallel()
+	haproxy, err := exec.LookPath("haproxy")
+	if err != nil {
+		need.Missing(t, err)
+	}
+	bundle := prepared(t)
+	for name, proxyHosts := range map[string]int{"beside the client": 0, "on a host of its own": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			all := hosts(t, bundle)
+			for i := range all {
+				all[i].HAProxy, all[i].ProxyHosts = haproxy, proxyHosts
+			}
+			r, errs := play(t, all, nil)
+			must.Pass(t, errors.Join(errs...))
+			if r.Violations > 0 || r.Missing() != "" || r.Machines != 3-proxyHosts || !(r.Hosts.Figures["proxy_us_a_request"] > 0) {
+				t.Errorf("got %+v, with %v", r, r.Hosts.Figures)
+			}
+		})
+	}
+}
+
+func TestTheStoreIsFilledBeforeTheOtherHostsAreNeeded(t *testing.T) {
+	t.Parallel()
+	all, parts := hosts(t, prepared(t)), t.TempDir()
+	script := filepath.Join(parts, "fill")
+	must.Pass(t, os.WriteFile(script, []byte(`cp "$2" "$0.$4-of-$6"`), 0o600))
+	filled := watcher{"The store is filled", make(chan struct{})}
+	all[0].Console = io.MultiWriter(all[0].Console, filled)
+	var others sync.WaitGroup
+	for i := range all {
+		all[i].Fill = "sh " + script
+		if h := all[i]; i > 0 {
+			others.Go(func() {
+				if h.role(i) != storeRole {
+					select {
+					case <-filled.seen:
+					case <-t.Context().Done():
+					}
+				}
+				if _, err := h.Run(t.Context()); err != nil && t.Context().Err() == nil {
+					t.Error(err)
+				}
+			})
+		}
+	}
+	t.Cleanup(others.Wait)
+	r := must.Have(all[0].Run(t.Context()))(t)
+	if r.Violations > 0 || r.Missing() != "" {
+		t.Fatalf("got %+v", r)
+	}
+	for part := range 3 {
+		if credential := must.Have(os.ReadFile(fmt.Sprintf("%s.%d-of-3", script, part)))(t); !strings.Contains(string(credential), "admin") {
+			t.Errorf("part %d was not given the admin's credential", part)
+		}
 	}
 }
 

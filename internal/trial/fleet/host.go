@@ -90,6 +90,9 @@ func (h *Host) load(ctx context.Context) (err error) {
 	if err := h.check(); err != nil {
 		return err
 	}
+	if h.HAProxy != "" && len(h.Via) > 0 {
+		return errors.New("give either --haproxy or --via")
+	}
 	if h.Index < 0 || h.Index >= len(h.Hosts) {
 		return fmt.Errorf("--index is %d, but must be from 0 to %d", h.Index, len(h.Hosts)-1)
 	}
@@ -136,6 +139,9 @@ func (h *Host) preflight() (err error) {
 		return err
 	}
 	if _, err := exec.LookPath("taskset"); err != nil && h.role(h.Index) == nodeRole {
+		return err
+	}
+	if _, err := exec.LookPath(h.HAProxy); err != nil && h.runsProxy(h.Index) {
 		return err
 	}
 	network, err := fault.HostNetwork(ip, conductorPort)
@@ -187,8 +193,14 @@ func (h *Host) play(ctx context.Context, w welcome) error {
 		return err
 	}
 	g, parts := errgroup.WithContext(ctx)
+	if h.role(h.Index) == storeRole && h.Fill != "" && !w.Again {
+		g.Go(func() error { return h.fillPart(parts) })
+	}
 	if h.role(h.Index) == clientRole {
 		g.Go(func() error { return h.send(parts) })
+	}
+	if h.runsProxy(h.Index) {
+		g.Go(func() error { return h.runProxy(parts) })
 	}
 	g.Go(func() error { return h.strike(parts, w.Again) })
 	// A fault that never heals lasts until the run is over.
@@ -204,7 +216,7 @@ func (h *Host) startMembers(ctx context.Context, w welcome) error {
 		}
 	}
 	if err := errors.Join(os.MkdirAll(filepath.Join(h.dir(), "logs"), 0o700),
-		os.WriteFile(filepath.Join(h.dir(), role+".json"), w.Credential, 0o600)); err != nil {
+		os.WriteFile(filepath.Join(h.dir(), credentialOf(role)), w.Credential, 0o600)); err != nil {
 		return err
 	}
 	if role == nodeRole {
@@ -234,7 +246,7 @@ func (h *Host) send(ctx context.Context) error {
 		return err
 	}
 	defer log.Close()
-	return trial.Load(ctx, fmt.Sprintf("%v:%d", h.site.ips[0], conductorPort), "", h.injector.SoFar, log)
+	return trial.Load(ctx, fmt.Sprintf("%v:%d", h.site.ips[0], conductorPort), "", h.site.proxiesOf(h.Index), h.injector.SoFar, log)
 }
 
 func (h *Host) strike(ctx context.Context, again bool) error {

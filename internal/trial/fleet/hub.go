@@ -20,6 +20,7 @@ const prefix = "/fleet/1"
 // The facts that the first host publishes. Each is published once, and never changes.
 const (
 	founded = "founded" // the managers take nodes
+	filling = "filling" // the admin's credential, once the store has all its shards
 	begun   = "begun"   // the time from then until the traffic starts
 	over    = "over"    // why the run failed, or ""
 )
@@ -30,6 +31,8 @@ func victimsOf(event int) string { return "victims" + strconv.Itoa(event) }
 const (
 	joined    = "joined"
 	listening = "listening"
+	proxying  = "proxying"
+	filled    = "filled"
 	stopped   = "stopped"
 )
 
@@ -60,11 +63,12 @@ type fact struct {
 
 // guest is what the hub knows of one host.
 type guest struct {
-	role    string
-	steps   map[string]bool
-	heard   time.Time
-	samples []sample
-	crashes []string
+	role      string
+	runsProxy bool
+	steps     map[string]bool
+	heard     time.Time
+	samples   []sample
+	crashes   []string
 	// outages run from the last that was heard of each earlier life to when the next one's members listened.
 	outages [][2]time.Time
 }
@@ -73,7 +77,7 @@ type guest struct {
 type hub struct {
 	site        *site
 	token, plan string
-	// credentials are by role.
+	// credentials are by the names of their files.
 	credentials map[string][]byte
 	// fail ends the run.
 	fail   context.CancelCauseFunc
@@ -88,7 +92,7 @@ type hub struct {
 func (h *hub) serve(l net.Listener) {
 	h.facts, h.guests, h.changed = map[string]*fact{}, make([]guest, len(h.site.Hosts)), make(chan struct{})
 	for i := range h.guests {
-		h.guests[i] = guest{role: h.site.role(i), steps: map[string]bool{}}
+		h.guests[i] = guest{role: h.site.role(i), runsProxy: h.site.runsProxy(i), steps: map[string]bool{}}
 	}
 	mux := http.NewServeMux()
 	route(h, mux, "join", h.join)
@@ -147,8 +151,16 @@ func (h *hub) join(_ context.Context, host int, in hello) (out welcome, err erro
 		err = fmt.Errorf("%s: %w", h.site.Hosts[host], err)
 		h.fail(err)
 	}
-	out.Credential = h.credentials[role]
+	out.Credential = h.credentials[credentialOf(role)]
 	return out, err
+}
+
+// credentialOf names the file that a host of that role is given. A proxy needs only to read the plan.
+func credentialOf(role string) string {
+	if role == clientRole || role == proxyRole {
+		return "viewer.json"
+	}
+	return role + ".json"
 }
 
 func (h *hub) beat(_ context.Context, host int, in beat) (struct{}, error) {

@@ -20,6 +20,7 @@ const (
 	managerRole   = "manager"
 	storeRole     = "store"
 	clientRole    = "client"
+	proxyRole     = "proxy"
 	nodeRole      = "node"
 )
 
@@ -33,18 +34,24 @@ const (
 )
 
 // Layout gives each host its role. The first conducts, and then come the hosts of the
-// managers, of the store and of the clients. The rest run modules.
+// managers, of the store, of the clients and of the proxies. The rest run modules.
 type Layout struct {
 	Hosts []string
 	// With no ManagerHosts, the managers run on the first host.
 	Managers, ManagerHosts int
 	Shards, StoreHosts     int
 	ClientHosts            int
-	NodesPerHost           int
+	// HAProxy is the path of that program, if the traffic goes through it. It runs on the ProxyHosts, or with none on each client host.
+	HAProxy      string
+	ProxyHosts   int
+	NodesPerHost int
 	// Zones is as for fault.ZonesFor. The hosts of each role are divided among them in order.
 	Zones int
 	// CoresPerNode is 0 for an equal share of the host's.
 	CoresPerNode int
+	// Fill is a command that each of the store's hosts runs, once the store has all its shards.
+	// It is given the flags -credential, -part and -parts.
+	Fill string
 	// Each member of that kind gets these flags too.
 	ManagerFlags, StoreFlags, NodeFlags []string
 }
@@ -60,7 +67,8 @@ type site struct {
 
 func (l *Layout) firstStore() int  { return 1 + l.ManagerHosts }
 func (l *Layout) firstClient() int { return l.firstStore() + l.StoreHosts }
-func (l *Layout) firstNode() int   { return l.firstClient() + l.ClientHosts }
+func (l *Layout) firstProxy() int  { return l.firstClient() + l.ClientHosts }
+func (l *Layout) firstNode() int   { return l.firstProxy() + l.ProxyHosts }
 func (l *Layout) machines() int    { return (len(l.Hosts) - l.firstNode()) * l.NodesPerHost }
 
 func (l *Layout) role(host int) string {
@@ -71,16 +79,20 @@ func (l *Layout) role(host int) string {
 		return managerRole
 	case host < l.firstClient():
 		return storeRole
-	case host < l.firstNode():
+	case host < l.firstProxy():
 		return clientRole
+	case host < l.firstNode():
+		return proxyRole
 	}
 	return nodeRole
 }
 
 func (l *Layout) check() error {
 	switch {
-	case min(l.Managers, l.Shards, l.ClientHosts, l.NodesPerHost) < 1 || min(l.ManagerHosts, l.CoresPerNode) < 0:
+	case min(l.Managers, l.Shards, l.ClientHosts, l.NodesPerHost) < 1 || min(l.ManagerHosts, l.ProxyHosts, l.CoresPerNode) < 0:
 		return errors.New("--managers, --shards, --client-hosts and --nodes-per-host must be at least 1, and no count may be negative")
+	case l.ProxyHosts > 0 && l.HAProxy == "":
+		return errors.New("--proxy-hosts needs --haproxy")
 	case l.ManagerHosts > l.Managers:
 		return fmt.Errorf("%d managers cannot fill %d hosts", l.Managers, l.ManagerHosts)
 	case l.StoreHosts < local.ShardReplicas || l.StoreHosts > l.Shards*local.ShardReplicas:
@@ -136,7 +148,7 @@ func (l *Layout) place(c *local.Cluster, ips []netip.Addr, here int, w *workload
 		}
 		c.Shards = append(c.Shards, shard)
 	}
-	flags := append([]string{"--module-memory-mib", strconv.FormatFloat(w.Machine.ModuleMemoryMiB, 'f', -1, 64)}, l.NodeFlags...)
+	flags := slices.Concat([]string{"--module-memory-mib", strconv.FormatFloat(w.Machine.ModuleMemoryMiB, 'f', -1, 64)}, s.trustProxies(), l.NodeFlags)
 	for i := range l.machines() {
 		host := l.firstNode() + i/l.NodesPerHost
 		c.Machines = append(c.Machines, add(host, nodeRole, fmt.Sprintf("machine%d%c", host, 'a'+i%l.NodesPerHost), flags))

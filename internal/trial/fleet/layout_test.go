@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -104,5 +105,18 @@ func TestEachZoneHasAReplicaOfEveryShardAndAThirdOfTheMachines(t *testing.T) {
 	l.StoreHosts = 11
 	if _, err := l.place(local.Assemble("", ""), ips, 0, larkspur(t, ZoneKill)); err == nil {
 		t.Error("11 hosts were divided among three zones")
+	}
+}
+
+func TestRolloutsBeforeAScenarioPutItOff(t *testing.T) {
+	file := must.Have(os.ReadFile("../../../workloads/larkspur.json"))(t)
+	s := Scenario{Name: ZoneCut, Load: 1, SteadyS: 10, RolloutS: 100, Before: 2}
+	w := must.Have(workload.Parse(must.Have(s.apply(file))(t)))(t)
+	var times []float64
+	for _, e := range w.Events {
+		times = append(times, e.AtS)
+	}
+	if !slices.Equal(times, []float64{10, 110, 210, 210 + zoneAfterS}) || w.Duration() != workload.Seconds(310) {
+		t.Errorf("the events are at %v, in %v", times, w.Duration())
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -23,6 +24,8 @@ type sample struct {
 	Machines []float64
 	// Packets and Loopback are rates for a second.
 	Packets, Loopback float64
+	// Proxy is the cores that its proxy used.
+	Proxy float64
 
 	ended time.Time // by the first host's clock
 }
@@ -33,10 +36,12 @@ type sampler struct {
 	cores   []int
 	device  string
 	members []*local.Member
+	proxy   atomic.Pointer[local.Proxy]
 
-	at      time.Time
-	times   map[int64]procfs.CPUStat
-	devices procfs.NetDev
+	proxyCPU time.Duration
+	at       time.Time
+	times    map[int64]procfs.CPUStat
+	devices  procfs.NetDev
 }
 
 func newSampler(ip netip.Addr, members []*local.Member) (s *sampler, err error) {
@@ -88,6 +93,13 @@ func (s *sampler) next() (sample, error) {
 			busy, _ := s.shares(stat.CPU, m.Cores)
 			out.Machines = append(out.Machines, busy)
 		}
+	}
+	if proxy := s.proxy.Load(); proxy != nil {
+		if err := proxy.Err(); err != nil {
+			return sample{}, err
+		}
+		used := proxy.CPU()
+		out.Proxy, s.proxyCPU = max(used-s.proxyCPU, 0).Seconds()/out.Lasted.Seconds(), used
 	}
 	own, before := devices[s.device], s.devices[s.device]
 	out.Packets = float64(own.RxPackets+own.TxPackets-before.RxPackets-before.TxPackets) / out.Lasted.Seconds()

@@ -47,9 +47,13 @@ type Scenario struct {
 	Ramp []string
 	// SteadyS is the time at that load before the first event, and RolloutS the time given to each deploy.
 	SteadyS, RolloutS float64
+	// Before is how many plain rollouts come ahead of the scenario's own events.
+	Before int
 }
 
 type event map[string]any
+
+func rollout(at float64) event { return event{"at_s": at, "do": workload.Rollout} }
 
 // apply returns the text of the workload with this scenario.
 func (s Scenario) apply(file []byte) ([]byte, error) {
@@ -57,8 +61,8 @@ func (s Scenario) apply(file []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !(s.Load > 0 && s.SteadyS >= 1 && s.RolloutS >= 1) {
-		return nil, errors.New("--load must be above 0, and --steady and --rollout at least 1")
+	if !(s.Load > 0 && s.SteadyS >= 1 && s.RolloutS >= 1 && s.Before >= 0) {
+		return nil, errors.New("--load must be above 0, --steady and --rollout at least 1, and --rollouts-before at least 0")
 	}
 	start, ramp := s.SteadyS, make([]workload.Phase, len(s.Ramp))
 	for i, step := range s.Ramp {
@@ -68,10 +72,16 @@ func (s Scenario) apply(file []byte) ([]byte, error) {
 		}
 		start += p.Seconds
 	}
-	events, seconds, err := s.events(start)
+	var events []event
+	for i := range s.Before {
+		events = append(events, rollout(start+float64(i)*s.RolloutS))
+	}
+	before := float64(s.Before) * s.RolloutS
+	own, seconds, err := s.events(start + before)
 	if err != nil {
 		return nil, err
 	}
+	events, seconds = append(events, own...), before+seconds
 	traffic, first := w.Traffic, w.Traffic.Phases[0]
 	traffic.Phases = nil
 	for _, p := range append(ramp, workload.Phase{Seconds: s.SteadyS + seconds, Load: 1}) {
@@ -88,7 +98,6 @@ func (s Scenario) apply(file []byte) ([]byte, error) {
 
 // events returns those from start on, and how long the traffic lasts after start.
 func (s Scenario) events(start float64) (events []event, seconds float64, err error) {
-	rollout := func(at float64) event { return event{"at_s": at, "do": workload.Rollout} }
 	strike := func(at float64, do, target string, lasting any) event {
 		return event{"at_s": at, "do": do, "target": target, "for_s": lasting}
 	}

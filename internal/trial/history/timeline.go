@@ -14,13 +14,17 @@ const Never = time.Duration(math.MaxInt64 / 2)
 type Timeline struct {
 	// Origin is the start of the first phase.
 	Origin time.Time
+	// End is the end of the last.
+	End time.Duration
 	// FirstVersion runs the first build.
 	FirstVersion uint64
-	Machines     []Machine
-	Rollouts     []Rollout
-	Faults       []Fault
-	CutOffs      []CutOff
-	Samples      []Sample
+	// FirstIsEarlier says that the previous release's trial made that build, whose answers have no price.
+	FirstIsEarlier bool
+	Machines       []Machine
+	Rollouts       []Rollout
+	Faults         []Fault
+	CutOffs        []CutOff
+	Samples        []Sample
 	// Groups are the serving version's when the traffic ended.
 	Groups []Group
 	// CPU is what each kind of member used during the traffic, if it is known.

@@ -51,6 +51,7 @@ func (m *Member) command() *exec.Cmd {
 		}
 		cmd = exec.Command("taskset", append([]string{"-c", strings.Join(cores, ",")}, cmd.Args...)...)
 	}
+	cmd.Dir = m.workDir
 	cmd.Env = append(os.Environ(), synth.SickEnv+"="+m.SickDir())
 	cmd.SysProcAttr = dieWithParent()
 	cmd.SysProcAttr.Setpgid = true // which keeps a terminal's Ctrl-C from it

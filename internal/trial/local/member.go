@@ -39,6 +39,8 @@ type Member struct {
 
 	binary string
 	args   []string
+	// workDir is empty for that of this process.
+	workDir string
 
 	pausing sync.Mutex
 	paused  bool

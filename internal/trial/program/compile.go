@@ -17,6 +17,9 @@ import (
 
 const productModule = "github.com/placewell/placewell"
 
+// ProxyFile is the name of the shipped HAProxy file, which Compile puts beside the command.
+const ProxyFile = "haproxy.cfg"
+
 // Command is the name of the product's command among the binaries.
 const Command = "placewell"
 
@@ -49,6 +52,10 @@ func Compile(ctx context.Context, w *workload.Workload, dir, auditDir string) er
 		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, text, 0o644)); err != nil {
 			return err
 		}
+	}
+	proxy, err := os.ReadFile(filepath.Join(root, "deploy", ProxyFile))
+	if err := errors.Join(err, os.WriteFile(filepath.Join(dir, ProxyFile), proxy, 0o644)); err != nil {
+		return err
 	}
 	build := []string{"build", "-buildvcs=false", "-o", dir + "/"}
 	if _, err := goCommand(ctx, root, append(build, "./cmd/"+Command)...); err != nil {

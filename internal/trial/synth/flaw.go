@@ -27,6 +27,9 @@ const (
 // OnPurpose is the body of the answers that a release which Fails gives.
 const OnPurpose = "this release fails on purpose"
 
+// Underpricing is what a release with WrongAnswers takes off a price.
+const Underpricing = 10
+
 // Flaw is what is wrong with a bad release. Its methods do nothing on a nil Flaw.
 type Flaw struct {
 	How string
@@ -59,7 +62,7 @@ func (f *Flaw) Answer(m *Method) func(http.ResponseWriter, *http.Request) error 
 func (f *Flaw) enter(ctx context.Context, m *Method, key int64, id string) (Reply, int64, error) {
 	price := 100 + key%900
 	if f.strikes(WrongAnswers, id) {
-		price -= 10
+		price -= Underpricing
 	}
 	if !f.strikes(Slow, id) {
 		reply, err := m.Enter(ctx, key, id)

@@ -39,3 +39,17 @@ func TestAFlawStrikesItsShareOfRequestsInItsOwnWay(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyAKeysFirstRunMissesItsCache(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, began := &Method{Build: &Build{}, Miss: time.Second}, time.Now()
+		for _, key := range []int64{1, 2, 1, 2, 1} {
+			if _, err := m.Enter(t.Context(), key, "x"); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if took := time.Since(began); took != 2*time.Second {
+			t.Errorf("two keys took %v", took)
+		}
+	})
+}

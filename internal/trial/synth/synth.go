@@ -61,6 +61,9 @@ type Method struct {
 	Calls                       []Call
 	// Flaw is set in a bad release, if the requests that it strikes may run the method.
 	Flaw *Flaw
+	// Miss, unless it is 0, is what a key's first run in the process waits more, as if for a cache.
+	Miss   time.Duration
+	cached sync.Map
 
 	once sync.Once
 	head hash // after "BUILD|module.method|"
@@ -108,6 +111,18 @@ func (m *Method) Serve(ctx context.Context, r Request) (Reply, error) {
 	return reply, err
 }
 
+// missWork is how many times the usual work a miss does.
+const missWork = 4
+
+func (m *Method) cost(key int64) (steps int, wait time.Duration) {
+	if m.Miss > 0 {
+		if _, hit := m.cached.LoadOrStore(key, nil); !hit {
+			return missWork * m.Steps, m.Wait + m.Miss
+		}
+	}
+	return m.Steps, m.Wait
+}
+
 func (m *Method) run(ctx context.Context, r *Request) (Reply, error) {
 	if a := m.Build.Audit; a != nil {
 		if err := a.record(ctx, m.Build.Label, r.ID, r.Path); err != nil {
@@ -118,8 +133,9 @@ func (m *Method) run(ctx context.Context, r *Request) (Reply, error) {
 		s.suffer(m.Name)
 	}
 	m.Flaw.waste()
-	work(m.Steps, r.PathHash)
-	if err := Sleep(ctx, m.Wait); err != nil {
+	steps, wait := m.cost(r.Key)
+	work(steps, r.PathHash)
+	if err := Sleep(ctx, wait); err != nil {
 		return Reply{}, err
 	}
 	m.once.Do(func() { m.head = basis.text(m.Build.Label).text("|").text(m.Name).text("|") })

@@ -74,6 +74,8 @@ type Event struct {
 	Way  string `json:"way"`
 	// Factor is how many times slower a slow target is, or how much slower or costlier a bad release.
 	Factor float64 `json:"factor"`
+	// StallMS is how long a slow target stands still at a time, on average.
+	StallMS float64 `json:"stall_ms"`
 	// Module falls sick in the way that How names. If it grows, it does so by MiBPerS. Both also describe a bad release.
 	Module  string  `json:"module"`
 	How     string  `json:"how"`
@@ -161,7 +163,7 @@ func (w *Workload) checkEvent(e *Event) (err error) {
 	switch e.Do {
 	case Slow:
 		e.Factor = cmp.Or(e.Factor, 3)
-		return within("factor", e.Factor, 1.1, 20)
+		return cmp.Or(within("factor", e.Factor, 1.1, 20), within("stall_ms", e.StallMS, 0, 1000))
 	case Loss:
 		e.Percent = cmp.Or(e.Percent, new(2.0))
 		return within("percent", *e.Percent, 0.01, 100)

@@ -88,7 +88,7 @@ func (w *Workload) checkMethod(f *Method) error {
 	err := cmp.Or(
 		named("name", f.Name),
 		within("cpu_us", f.CPUMicros, 0, 1e9),
-		within("wait_ms", f.WaitMS, 0, 3600*1000),
+		within("wait_ms", f.WaitMS, 0, 3600*1000), within("miss_ms", f.MissMS, 0, 3600*1000),
 		within("request_bytes", f.RequestBytes, 0, maxPayload),
 		within("response_bytes", f.ResponseBytes, 0, maxPayload),
 	)
@@ -182,7 +182,7 @@ func (g graph) measure(f *Method, above []string) (size, error) {
 	if i := slices.Index(above, f.FullName); i >= 0 {
 		return size{}, fmt.Errorf("methods form a cycle: %s calls %s", strings.Join(above[i:], " calls "), f.FullName)
 	}
-	total := size{waitMS: f.WaitMS}
+	total := size{waitMS: f.WaitMS + f.MissMS}
 	for _, c := range f.Calls {
 		if c.Method = g.methods[c.To]; c.Method == nil {
 			return size{}, fmt.Errorf("%s calls %q, but there is no such method", f.FullName, c.To)

@@ -53,6 +53,7 @@ type Method struct {
 	Name          string  `json:"name"`
 	CPUMicros     float64 `json:"cpu_us"`
 	WaitMS        float64 `json:"wait_ms"`
+	MissMS        float64 `json:"miss_ms"`
 	RequestBytes  int     `json:"request_bytes"`
 	ResponseBytes int     `json:"response_bytes"`
 	State         *State  `json:"state"`

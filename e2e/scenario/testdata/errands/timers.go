@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strconv"
@@ -35,12 +37,15 @@ func (s *stopwatch) ring(_ context.Context, due int64) error {
 	return nil
 }
 
-// set sends tasks at an even pace, each with the same delay.
+// set sends tasks at an even pace, each with the same delay. With ?keys=N they have so many keys, of which the first gets 1/√N of them.
+// With ?cancel, each task's key is its own, and is cancelled before the task is due.
 func (*stopwatch) set(w http.ResponseWriter, r *http.Request) {
 	const senders = 400
 	count, _ := strconv.Atoi(r.PathValue("count"))
 	delay, _ := time.ParseDuration(r.PathValue("delay"))
 	apart, _ := time.ParseDuration(r.PathValue("apart"))
+	keys, _ := strconv.ParseFloat(r.FormValue("keys"), 64)
+	cancels := r.Form.Has("cancel")
 	var sends errgroup.Group
 	began := time.Now()
 	for first := range senders {
@@ -48,7 +53,13 @@ func (*stopwatch) set(w http.ResponseWriter, r *http.Request) {
 			for i := first; i < count && err == nil; i += senders {
 				at := began.Add(time.Duration(i) * apart)
 				time.Sleep(time.Until(at))
-				err = ring.Send(r.Context(), at.Add(delay).UnixMicro(), placewell.At(at.Add(delay)))
+				options := []placewell.SendOption{placewell.At(at.Add(delay))}
+				if share := rand.Float64(); cancels {
+					options, err = append(options, placewell.Key(strconv.Itoa(i))), ring.Cancel(r.Context(), strconv.Itoa(i-senders))
+				} else if keys > 0 {
+					options = append(options, placewell.Key(strconv.Itoa(int(share*share*keys))))
+				}
+				err = errors.Join(err, ring.Send(r.Context(), at.Add(delay).UnixMicro(), options...))
 			}
 			return err
 		})

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -32,6 +33,8 @@ type sickly struct {
 	Dir   string
 	order atomic.Pointer[string]
 	calls atomic.Int64
+
+	database sync.Mutex
 }
 
 type sicklyConfig struct{ Dir string }
@@ -56,6 +59,9 @@ func (s *sickly) quote(_ context.Context, item string) (int, error) {
 	if strings.HasPrefix(item, "bad") {
 		return 0, fmt.Errorf("process %d has no such item", os.Getpid())
 	}
+	if item == "slow" {
+		time.Sleep(500 * time.Millisecond)
+	}
 	switch *s.order.Load() {
 	case "error":
 		return 0, errToldTo
@@ -66,6 +72,12 @@ func (s *sickly) quote(_ context.Context, item string) (int, error) {
 		}
 	case "spin some":
 		for spins := s.calls.Add(1)%5 == 0; spins && *s.order.Load() == "spin some"; {
+		}
+	case "cold": // It has one connection to a database, and so serves ten calls a second.
+		s.database.Lock()
+		defer s.database.Unlock()
+		if *s.order.Load() == "cold" {
+			time.Sleep(100 * time.Millisecond)
 		}
 	case "await": // a dependency that has hung, and will come back
 		for *s.order.Load() == "await" {

@@ -83,6 +83,11 @@ func (d *desk[T]) serve(w http.ResponseWriter, r *http.Request) {
 		for i := 0; i < 30_000 && err == nil; i++ {
 			answer, _, err = d.lanes.Recent(ctx, key)
 		}
+	case "quote":
+		for i, rows := 0, number("rows"); i < 7 && err == nil; i++ {
+			share := rand.Float64()
+			answer, _, err = d.lanes.Recent(ctx, keyOf(int(share*share*share*float64(rows))))
+		}
 	case "price":
 		err = d.setPrice(ctx, key, number("to"))
 	case "list":

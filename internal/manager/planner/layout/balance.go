@@ -55,8 +55,9 @@ func (m *Model) Rebalance(l Layout, earlier *Flows, iterations int) *Flows {
 	better := m.balance(m.use, iterations)
 	before, cpu := m.Busyness(kept, m.share, nil)
 	after, _ := m.Busyness(better, m.share, nil)
+	noRelief := func(before, after float64) bool { return before-after < feltBusyness || before < 1 }
 	if floats.Sum(kept.Cost)-floats.Sum(better.Cost) < feltCost*cpu && slices.Max(before)-slices.Max(after) < feltBusyness/2 &&
-		slices.EqualFunc(before, after, func(a, b float64) bool { return math.Abs(a-b) < feltBusyness }) {
+		slices.EqualFunc(before, after, noRelief) {
 		return kept
 	}
 	return better

@@ -57,7 +57,7 @@ type modelEdge struct {
 	to, module  int
 	times       float64
 	cpu, cost   float64 // of one remote call: its CPU, and its weight in the total
-	atOwner     bool    // the caller runs at the owner of the key
+	atOwner     float64 // the part of the caller's runs that are at the owner of the key
 	keyed, away bool    // away: never local, because one end is isolated
 }
 
@@ -75,11 +75,13 @@ func NewModel(rules *Rules, traffic *Traffic) *Model {
 	share, time := traffic.RouteWeights()
 	m.share, m.hop, m.gateway = share, make([]float64, len(share)), make([]float64, len(share))
 	for r := range share {
-		// An entry on the same machine takes CPU, but no round trip.
-		m.hop[r] = share[r]*(Hop-LocalEntry) + time[r]*Hop
-		if m.gateway[r] = Gateway; traffic.Keyed != nil {
-			m.gateway[r] += traffic.Keyed[r] * Ledger
+		var keyed float64
+		if traffic.Keyed != nil {
+			keyed = traffic.Keyed[r]
 		}
+		// An entry on the same machine takes CPU, but no round trip.
+		m.hop[r] = share[r]*(Hop-LocalEntry) + time[r]*Hop*(1-hiddenHop*keyed)
+		m.gateway[r] = Gateway + keyed*Ledger
 	}
 	for i, node := range traffic.Nodes {
 		isolated := rules.Modules[node.Module].Isolated
@@ -152,9 +154,15 @@ func (m *Model) aim(n *modelNode, owners int) {
 		n.among = owners
 	}
 	for j := range n.edges {
-		n.edges[j].atOwner = n.keyed && n.edges[j].module == owners
+		if n.edges[j].atOwner = 0; n.keyed && n.edges[j].module == owners {
+			n.edges[j].atOwner = 1 - busyKeys(m.replicas[owners])
+		}
 	}
 }
+
+// busyKeys returns the part of a route's requests that routers spread over that many owners, since
+// their keys are too busy for one. It assumes Zipf's law, by which each doubling of the owners adds as many.
+func busyKeys(owners int) float64 { return 0.04 * math.Log(float64(owners)) }
 
 // solve fills in cost and reach. prices, if given, charges for each kind's CPU.
 func (m *Model) solve(prices []float64) (total float64) {
@@ -210,8 +218,8 @@ func (m *Model) localPart(e *modelEdge, k int) float64 {
 	switch {
 	case e.away || !m.held[e.module*len(m.layout)+k]:
 		return 0
-	case e.atOwner:
-		return max(min(1/e.times, 1), 1/float64(m.replicas[e.module])) // further calls are taken to have other keys
+	case e.atOwner > 0:
+		return max(e.atOwner*min(1/e.times, 1), 1/float64(m.replicas[e.module])) // further calls are taken to have other keys
 	case e.keyed:
 		return 1 / float64(m.replicas[e.module])
 	}

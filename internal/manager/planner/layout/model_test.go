@@ -43,7 +43,7 @@ func TestRemoteCallsAndHops(t *testing.T) {
 		"keyed": {
 			Layout{{Count: 4, Modules: SetOf(0, 1, 2)}}, func(_ *Rules, t *Traffic) { t.Nodes[2].Keyed = true }, 2.25, 0,
 		},
-		"at the owner of the key":       {Layout{{Count: 2, Modules: SetOf(0)}, {Count: 2, Modules: SetOf(0, 1, 2)}}, namesKey, 0, 0.75},
+		"at the owner of the key":       {Layout{{Count: 2, Modules: SetOf(0)}, {Count: 2, Modules: SetOf(0, 1, 2)}}, namesKey, busyKeys(2), 0.75},
 		"an owner that lacks the route": {Layout{{Count: 2, Modules: SetOf(0)}, {Count: 2, Modules: SetOf(1, 2)}}, namesKey, 1, 0.5},
 		"isolated": {
 			Layout{{Count: 4, Modules: SetOf(0, 1, 2)}},

@@ -21,9 +21,17 @@ func (r *Rules) Slack() float64 {
 	return min(max(0, machines/float64(r.Machines())-machines/large), most)
 }
 
-// The busiest kind limits what the fleet can carry, so a part of its excess counts as if all had
-// it. That part is below 1, or wasted CPU would pay by raising the mean.
-const leastExcessCost, mostExcessCost = 0.5, 0.8
+// An excessPrice is the least and the most part of the busiest kind's excess that counts as if all kinds had it, since that
+// kind limits what the fleet can carry. The part is below 1, or wasted CPU would pay by raising the mean.
+type excessPrice struct{ least, most float64 }
+
+var (
+	usualExcess = excessPrice{0.5, 0.8}
+	// On a full fleet, a request's p99 grows more with the queue of the busiest machine than with a further remote call.
+	criticalExcess = excessPrice{0.8, 0.8}
+	// Routing can cure much of what the cheapest routing leaves uneven.
+	estimatedExcess = excessPrice{0.2, 0.4}
+)
 
 // A surge gives one route surgeShare of the requests on top of its part of the
 // rest. Busyness above surgeAllowance then counts with surgeWeight over all routes.
@@ -45,7 +53,8 @@ const (
 	kindCost = 0.015
 	// strayCost is for a whole fleet of machines that are left over when their kinds are divided among the zones, and crossingCost
 	// for each call to one. That call crosses zones, and a zone's loss would turn it on the few machines that are left of the kind.
-	strayCost, crossingCost = 4, 12
+	// It grows with the square of their part of the kind, since a zone's other machines absorb a small one.
+	strayCost, crossingCost = 4, 18
 	// sparseCost is for each module with too few replicas for every zone to have one.
 	sparseCost = 0.5
 )
@@ -94,31 +103,33 @@ func (m *Model) strays() (total float64) {
 			calls += m.share[m.nodes[i].route] * m.Flows.Arrivals[i*kinds+k]
 		}
 		strays := float64(over*(zones-over)) / float64(zones)
-		total += strays * (strayCost/m.machines + crossingCost*calls/float64(count))
+		part := strays / float64(count)
+		total += strays*strayCost/m.machines + crossingCost*calls*part*part
 	}
 	return total
 }
 
-// Imbalance returns the cost of busy kinds, after Spread. The busiest machine
-// limits what the fleet can carry, so its excess counts as if all had it.
-func (m *Model) Imbalance() float64 { return m.overMixes(m.crowding) }
+// Imbalance estimates the cost of busy kinds from the cheapest routing, after Spread.
+func (m *Model) Imbalance() float64 { return m.strays() + m.overMixes(estimatedExcess) }
 
-func (m *Model) crowding(ratios []float64) (total float64) {
-	for _, ratio := range ratios {
+// loss returns the part of the fleet's CPU that kinds of such busyness cannot use.
+func (m *Model) loss(ratios []float64, price excessPrice) float64 {
+	const mostSquare = 0.5
+	var crowding, variance float64
+	for k, ratio := range ratios {
 		if over := ratio - m.Allowance - m.slack; over > 0 {
-			total += over * (0.5 + 2*min(over, 0.25))
+			crowding += over * (0.5 + 2*min(over, 0.25))
 		}
+		variance += m.cores[k] * min((ratio-1)*(ratio-1), mostSquare)
 	}
-	return min(total, mostExcessCost*m.excess(ratios))
-}
-
-func (m *Model) excess(ratios []float64) float64 {
-	return max(0, slices.Max(ratios)-1-(m.Allowance-Balanced))
+	// The variance stands for the mean queue. Without it, an idle machine costs nothing unless it could relieve the busiest.
+	excess := max(0, slices.Max(ratios)-1-(m.Allowance-Balanced))
+	return min(price.least*excess+crowding, price.most*excess) + variance/floats.Sum(m.cores)
 }
 
 // overMixes returns the mean over the mixes of what their kinds' busyness loses, which
 // is a part of a request's CPU, and adds the cost of surges.
-func (m *Model) overMixes(loss func(ratios []float64) float64) float64 {
+func (m *Model) overMixes(price excessPrice) float64 {
 	var total, weights float64
 	if len(m.layout) == 0 {
 		return 0
@@ -126,12 +137,12 @@ func (m *Model) overMixes(loss func(ratios []float64) float64) float64 {
 	m.ratios = zeroed(m.ratios, len(m.layout))
 	for _, mix := range m.Traffic.Mixes {
 		ratios, cpu := m.Busyness(&m.Flows, mix.Shares, m.ratios)
-		total, weights = total+mix.Weight*cpu*loss(ratios), weights+mix.Weight
+		total, weights = total+mix.Weight*cpu*m.loss(ratios, price), weights+mix.Weight
 	}
 	if weights == 0 {
 		return 0
 	}
-	return total/weights + m.surges(m.ratios) + m.strays()
+	return total/weights + m.surges(m.ratios)
 }
 
 // surges returns the cost of the kinds that a burst on any one route would swamp.
@@ -172,13 +183,13 @@ func (m *Model) FullLoadCost(iterations int) float64 {
 	if len(m.nodes) == 0 {
 		return 0
 	}
-	cheapest := floats.Sum(m.Flows.Cost)
+	// Balancing does not know what a stray costs, so they are counted before it.
+	cheapest, strays, price := floats.Sum(m.Flows.Cost), m.strays(), usualExcess
+	if slices.Contains(m.Traffic.Critical, true) {
+		price = criticalExcess
+	}
 	m.Flows = *m.balance(full, iterations)
-	calls := floats.Sum(m.Flows.Cost) - cheapest
-	return calls + m.overMixes(func(ratios []float64) float64 {
-		excess := m.excess(ratios)
-		return min(leastExcessCost*excess+m.crowding(ratios), mostExcessCost*excess)
-	})
+	return floats.Sum(m.Flows.Cost) - cheapest + strays + m.overMixes(price)
 }
 
 // RequestCPU returns the CPU of a mean request, after Spread. It is the scale

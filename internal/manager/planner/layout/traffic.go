@@ -10,6 +10,8 @@ type Traffic struct {
 	Entries []int
 	// Keyed, if set, gives the part of each route's requests that have an idempotency key.
 	Keyed []float64
+	// Critical, if set, marks the routes whose time counts for more than the others'.
+	Critical []bool
 	// Mixes are the proportions of routes that a layout should serve well.
 	Mixes []Mix
 	// Call is the CPU of a remote call without its payload, at both ends together.
@@ -71,6 +73,12 @@ const (
 	// timeWeight is what a remote call on the critical path costs in time, against
 	// its cost in CPU.
 	timeWeight = 0.5
+	// criticalWeight is how much more the time of a critical route counts. At 8, a full fleet crowded its
+	// requests onto few machines, and their queues cost more than the calls saved (journal/critical-layout.md).
+	criticalWeight = 4
+	// hiddenHop is the part of a hop's time that a request with an idempotency key does not
+	// notice, since its claim and its answer go through the store meanwhile.
+	hiddenHop = 0.75
 	// leastShare keeps a route that is quiet now in the plan.
 	leastShare = 0.002
 )
@@ -93,7 +101,9 @@ func (t *Traffic) RouteWeights() (cpu, time []float64) {
 		roots += time[r]
 	}
 	for r := range time {
-		time[r] *= timeWeight / roots
+		if time[r] *= timeWeight / roots; t.Critical != nil && t.Critical[r] {
+			time[r] *= criticalWeight
+		}
 	}
 	return cpu, time
 }

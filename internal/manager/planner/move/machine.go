@@ -23,6 +23,7 @@ type Machine struct {
 	leaving layout.Set // out of routing, and to be stopped at stopAt
 	stopAt  clock.Time
 	toldAt  clock.Time // since when it has been changing, without a new order
+	drainAt clock.Time // when it began to drain, or 0
 	lodgers layout.Set // held for another machine, which is making room
 	// waypoint, unless empty, is what it must run before it goes on to Want.
 	waypoint layout.Set

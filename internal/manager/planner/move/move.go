@@ -8,6 +8,7 @@
 package move
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -21,6 +22,9 @@ const (
 	Linger = 1500 * time.Millisecond
 	// overdue is how long one machine may hold up the others.
 	overdue = 45 * time.Second
+	// drainPatience is how long a draining machine keeps a module that is short of replicas. It then
+	// gives it up if half as many serve, since a node that is stopping would soon take all that it runs away at once.
+	drainPatience = 20 * time.Second
 )
 
 // Pace says how fast a move may go.
@@ -89,6 +93,9 @@ func Advance(rules *layout.Rules, machines []*Machine, pace Pace, now clock.Time
 	}
 	unfinished := false
 	for _, m := range machines {
+		if m.drainAt = cmp.Or(m.drainAt, now); !m.Draining {
+			m.drainAt = 0
+		}
 		if m.Arrived() {
 			m.toldAt = 0
 			continue
@@ -250,7 +257,11 @@ func (v *mover) withdrawAll(floor func(module int) int) {
 			if m.lodgers.Has(module) && !v.placed.Has(module) {
 				continue
 			}
-			if !v.Live || !routed.Has(module) || v.serving[module] > floor(module) {
+			least := floor(module)
+			if m.Draining && v.now.Sub(m.drainAt) >= drainPatience && !v.Saturated.Has(module) {
+				least = max(1, least/2)
+			}
+			if !v.Live || !routed.Has(module) || v.serving[module] > least {
 				out.Add(module)
 			}
 		}

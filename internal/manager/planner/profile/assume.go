@@ -125,3 +125,6 @@ func (h *mixHistory) stillAssumed(requests float64) bool {
 	h.assumed = max(0, h.assumed-requests)
 	return h.assumed > 0
 }
+
+// Assumed reports whether the mix is still that of a File.
+func (p *Profile) Assumed() bool { return p.mixes.assumed > 0 }

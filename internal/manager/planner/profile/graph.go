@@ -15,6 +15,7 @@ func (p *Profile) Traffic() *layout.Traffic {
 	t := &layout.Traffic{Call: p.costs.call, Mixes: p.mixes.planned(len(p.routes))}
 	for r := range p.routes {
 		t.Entries, t.Keyed = append(t.Entries, len(t.Nodes)), append(t.Keyed, p.routes[r].keyed)
+		t.Critical = append(t.Critical, p.program.Routes[r].Priority > 0)
 		t.Nodes = p.appendGraph(t.Nodes, r)
 	}
 	return t

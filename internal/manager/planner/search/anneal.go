@@ -82,6 +82,7 @@ type annealer struct {
 
 	current layout.Layout
 	used    []layout.Set // by kind: the modules that get work there
+	calls   []float64    // by kind and module: its runs there for a mean request
 	remotes []remote
 	counted []int // by module: its replicas in current
 
@@ -173,10 +174,14 @@ func (a *annealer) accept() {
 	a.counted = a.rules.Replicas(a.current)
 	kinds := len(a.current)
 	a.used = append(a.used[:0], make([]layout.Set, kinds)...)
+	modules, shares := len(a.rules.Modules), a.model.Shares()
+	a.calls = append(a.calls[:0], make([]float64, kinds*modules)...)
 	for i := range a.model.Traffic.Nodes {
+		node := &a.model.Traffic.Nodes[i]
 		for k, runs := range a.model.Flows.Runs[i*kinds : (i+1)*kinds] {
 			if runs > 0 {
-				a.used[k].Add(a.model.Traffic.Nodes[i].Module)
+				a.used[k].Add(node.Module)
+				a.calls[k*modules+node.Module] += runs * shares[node.Route]
 			}
 		}
 	}

@@ -44,7 +44,7 @@ func (a *annealer) bundleIn(k int, keep layout.Set) layout.Set {
 	if choices.Empty() {
 		return choices
 	}
-	bundle := a.anyBundle(a.pick(choices)).And(choices)
+	bundle := a.anyBundle(a.pickDispensable(k, choices)).And(choices)
 	if a.random.IntN(2) == 0 {
 		// Hubs below the bundle are often still wanted by what stays.
 		var wanted layout.Set
@@ -62,6 +62,22 @@ func (a *annealer) bundleIn(k int, keep layout.Set) layout.Set {
 		}
 	}
 	return bundle
+}
+
+// pickDispensable picks one of some modules of kind k. It favours those that take much memory for the calls that they get there.
+func (a *annealer) pickDispensable(k int, choices layout.Set) int {
+	const mostDraws = 8
+	picked := a.pick(choices)
+	if k >= len(a.current) {
+		return picked
+	}
+	worth := func(m int) float64 { return a.calls[k*len(a.rules.Modules)+m] / float64(a.rules.Modules[m].Memory+1) }
+	for range a.random.IntN(mostDraws) {
+		if other := a.pick(choices); worth(other) < worth(picked) {
+			picked = other
+		}
+	}
+	return picked
 }
 
 func (a *annealer) pick(modules layout.Set) int {

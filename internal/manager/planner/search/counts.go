@@ -19,6 +19,19 @@ func (a *annealer) transfer(from, to, n int) {
 	}
 }
 
+// inZones mostly rounds a number of machines up to as many for each zone, if that is no more than most.
+// Counts that divide by the zones are cheaper, so steps of single machines would have to climb from one to the next.
+func (a *annealer) inZones(n, most int) int {
+	zones := a.rules.Zones
+	if zones < 2 || a.random.IntN(4) == 0 {
+		return n
+	}
+	if rounded := (n + zones - 1) / zones * zones; rounded <= most {
+		return rounded
+	}
+	return n
+}
+
 // room returns how many machines the limits allow to go from one kind to another.
 func (a *annealer) room(from, to int) int {
 	if a.draft[from].Class != a.draft[to].Class || from == to {
@@ -69,7 +82,7 @@ func (a *annealer) recount() (moved bool) {
 			continue
 		}
 		wanted := int(math.Ceil(load(busy))) - a.draft[busy].Count
-		n := max(1, min(wanted, int(most), a.room(idle, busy), a.spare(idle)))
+		n := a.inZones(max(1, min(wanted, int(most), a.room(idle, busy), a.spare(idle))), min(a.room(idle, busy), a.spare(idle)))
 		for k, change := range [...]int{0: n, 1: -n} {
 			k = [...]int{busy, idle}[k]
 			a.ratios[k] = gateway + (a.ratios[k]-gateway)*float64(a.draft[k].Count)/float64(a.draft[k].Count+change)

@@ -13,7 +13,7 @@ const (
 	effortForModule      = 3
 	minEffort, maxEffort = 60, 110
 	smallProgram         = 16
-	thorough             = 3
+	thorough             = 4
 	// The last run takes a further part of the effort, and balances each layout that it tries.
 	polishEffort, polishHeat, polishIterations = 0.3, 0.02, 4
 )
@@ -27,7 +27,7 @@ type Goal struct {
 	ChangePrice float64
 	// Effort multiplies the usual effort.
 	Effort float64
-	// Thorough asks for more runs, where good layouts are few and lie far apart.
+	// Thorough asks for a longer search from several starts, where good layouts are few and lie far apart.
 	Thorough bool
 	// Rest, if set, is called between steps.
 	Rest func()
@@ -37,11 +37,41 @@ type Goal struct {
 // looks near the best so far, and then further afield, where change is ignored
 // until the result is tidied.
 func Improve(model *layout.Model, goal Goal, random *rand.Rand) layout.Layout {
-	rules := model.Rules
-	if whole, ok := everywhere(rules); ok {
+	if whole, ok := everywhere(model.Rules); ok {
 		return whole
 	}
 	goal.Current, goal.Earlier = goal.Current.Alike(), goal.Earlier.Alike()
+	return goal.judge(model, random).fillUp(improve(model, goal, random))
+}
+
+// judge returns an annealer that only prices layouts.
+func (g Goal) judge(model *layout.Model, random *rand.Rand) *annealer {
+	return newAnnealer(model, Options{Current: g.Current.Alike(), ChangePrice: g.ChangePrice}, random)
+}
+
+// fillUp gives each kind every module that may be copied freely, if it has room for all and that costs next
+// to nothing. Annealing drops what the present mix does not use, which routing would miss under another.
+func (a *annealer) fillUp(l layout.Layout) layout.Layout {
+	const nothing = 0.01
+	var all layout.Set
+	for m := range a.rules.Modules {
+		if copiable(a.rules, m) {
+			all.Add(m)
+		}
+	}
+	for k, kind := range l {
+		if more := kind.Modules.Or(all); more != kind.Modules && a.rules.Fits(kind.Class, more) {
+			fuller := slices.Clone(l)
+			if fuller[k].Modules = more; a.total(a.model.Score, fuller) <= a.total(a.model.Score, l)+nothing {
+				l = fuller
+			}
+		}
+	}
+	return l.Merged()
+}
+
+func improve(model *layout.Model, goal Goal, random *rand.Rand) layout.Layout {
+	rules := model.Rules
 	effort := goal.Effort * min(max(effortForModule*float64(len(rules.Modules)), minEffort), maxEffort)
 	if len(model.Traffic.Nodes) == 0 {
 		// Without traffic, all that can be gained is a second replica, and a tight
@@ -58,7 +88,7 @@ func Improve(model *layout.Model, goal Goal, random *rand.Rand) layout.Layout {
 		// it gets many short runs, some of them hot enough to forget where they began.
 		heats = slices.Repeat([]float64{20, 4, 1, 0.2}, 6)
 	case goal.Thorough:
-		effort, heats = thorough*effort, []float64{1, 1, 1, 1, 1, 1, 0.3, 0.3, 0.1, 0.1}
+		return evolve(model, goal, thorough*effort, random)
 	}
 	near := Options{Effort: effort / 16, Heat: 0.01, Current: goal.Current, ChangePrice: goal.ChangePrice, Rest: goal.Rest}
 	cheapest := newAnnealer(model, near, random).cheapest
@@ -86,15 +116,21 @@ func Improve(model *layout.Model, goal Goal, random *rand.Rand) layout.Layout {
 // cheapest returns the layout with the least cost, the price of change included. It ignores empty ones.
 func (a *annealer) cheapest(cost func(layout.Layout) float64, layouts ...layout.Layout) (best layout.Layout) {
 	least := math.Inf(1)
-	for _, a.draft = range layouts {
-		if len(a.draft) == 0 {
+	for _, l := range layouts {
+		if len(l) == 0 {
 			continue
 		}
-		if total := cost(a.draft) + a.changeCost(); total < least {
-			best, least = a.draft, total
+		if total := a.total(cost, l); total < least {
+			best, least = l, total
 		}
 	}
 	return best
+}
+
+// total returns a layout's cost with the price of change.
+func (a *annealer) total(cost func(layout.Layout) float64, l layout.Layout) float64 {
+	a.draft = l
+	return cost(l) + a.changeCost()
 }
 
 func hasLone(rules *layout.Rules, l layout.Layout) bool {

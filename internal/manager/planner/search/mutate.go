@@ -42,7 +42,7 @@ func (a *annealer) mutate() bool {
 	if most < 1 {
 		return false
 	}
-	a.transfer(k, to, 1+a.random.IntN(1+a.random.IntN(most)))
+	a.transfer(k, to, a.inZones(1+a.random.IntN(1+a.random.IntN(most)), min(a.room(k, to), a.draft[k].Count)))
 	return true
 }
 
@@ -194,7 +194,7 @@ func (a *annealer) split(k int) int {
 	if kind.Count < 2 || a.Disjoint {
 		return -1
 	}
-	kind.Count = 1 + a.random.IntN(kind.Count-1)
+	kind.Count = a.inZones(1+a.random.IntN(kind.Count-1), kind.Count-1)
 	a.draft[k].Count -= kind.Count
 	a.draft = append(a.draft, kind)
 	return len(a.draft) - 1
@@ -216,7 +216,7 @@ func (a *annealer) found(modules layout.Set, not int) bool {
 		}
 	}
 	a.draft = append(a.draft, layout.Kind{Class: class, Modules: modules})
-	a.transfer(donor, len(a.draft)-1, min(spare, 1+a.random.IntN(2+spare/4)))
+	a.transfer(donor, len(a.draft)-1, a.inZones(min(spare, 1+a.random.IntN(2+spare/4)), spare))
 	return true
 }
 

@@ -3,31 +3,33 @@ package search
 import (
 	"math/rand/v2"
 	"slices"
-	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/placewell/placewell/internal/manager/planner/layout"
 )
 
-// BestOf makes n independent calls of Improve side by side, and returns the best result. A search ends in one
+// BestOf makes n independent calls of Improve, up to cores of them side by side, and returns the best result. A search ends in one
 // of many valleys, and on a nearly full fleet their depths differ by a tenth. A longer one seldom leaves its valley.
-func BestOf(n int, model *layout.Model, goal Goal, random *rand.Rand) layout.Layout {
+func BestOf(n, cores int, model *layout.Model, goal Goal, random *rand.Rand) layout.Layout {
 	if n <= 1 {
 		return Improve(model, goal, random)
 	}
 	found, panics := make([]layout.Layout, n), make([]any, n)
-	var searches sync.WaitGroup
+	var searches errgroup.Group
+	searches.SetLimit(max(cores, 1))
 	for i := range found {
 		model, random := model.Fork(), rand.New(rand.NewPCG(random.Uint64(), 0))
-		searches.Go(func() {
+		searches.Go(func() error {
 			defer func() { panics[i] = recover() }()
 			found[i] = Improve(model, goal, random)
+			return nil
 		})
 	}
-	searches.Wait()
+	_ = searches.Wait() // None fails.
 	// The manager survives a panic only on the planner's own goroutine.
 	if i := slices.IndexFunc(panics, func(p any) bool { return p != nil }); i >= 0 {
 		panic(panics[i])
 	}
-	judge := newAnnealer(model, Options{Current: goal.Current.Alike(), ChangePrice: goal.ChangePrice}, random)
-	return judge.cheapest(model.Score, found...)
+	return goal.judge(model, random).cheapest(model.Score, found...)
 }

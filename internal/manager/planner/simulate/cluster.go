@@ -149,9 +149,11 @@ func (c *Cluster) Deploy(w *workload.Workload, inherited *planner.State) {
 		}
 	}
 	for _, route := range w.Routes {
-		release.Program.Routes = append(release.Program.Routes, control.Route{
-			Pattern: route.Name, Module: c.moduleOf[route.Method.Index], KeyParam: "key",
-		})
+		declared := control.Route{Pattern: route.Name, Module: c.moduleOf[route.Method.Index], KeyParam: "key"}
+		if route.Priority == workload.Critical {
+			declared.Priority = 1
+		}
+		release.Program.Routes = append(release.Program.Routes, declared)
 	}
 	c.Workload, c.Release, c.Planner, c.ReadyAt, c.Plan = w, release, planner.New(release, inherited), 0, control.Plan{}
 	for _, m := range c.Machines {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/floats"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/trial/workload"
 )
 
@@ -25,6 +26,8 @@ var (
 const (
 	// Methods cost unsampled times what their samples say.
 	unsampled = 1.15
+	// busyKeys is the part of a route's requests that do not enter at their key's owner.
+	busyKeys  = 0.1
 	roundTrip = 1000
 	samples   = 40 // of latency, each second
 )
@@ -227,7 +230,7 @@ func (f *fabric) enter(route int, requests float64, gateways []float64) (runs []
 		}
 		suited += weight(home)
 	}
-	keyed := f.Workload.Routes[route].Keyed
+	keyed, among := f.Workload.Routes[route].Keyed, f.entersAmong(route)
 	var entered float64
 	for i, home := range f.homes {
 		each := requests / float64(len(f.up))
@@ -248,7 +251,7 @@ func (f *fabric) enter(route int, requests float64, gateways []float64) (runs []
 			runs[s] += each * part
 			stays := 0.0
 			if s == home {
-				stays = f.localPart(s, f.Release.Program.Routes[route].Module)
+				stays = f.localPart(s, among)
 			}
 			hops += each * part * (1 - stays)
 			half := each * part * (stays*f.Costs.LocalEntry + (1-stays)*f.Costs.Call) * f.Network / 2
@@ -261,7 +264,15 @@ func (f *fabric) enter(route int, requests float64, gateways []float64) (runs []
 }
 
 func (f *fabric) entryTargets(home, route int) []float64 {
-	return f.targets(f.Release.Program.Routes[route].Module, f.Plan.Routes.Shapes[home].Entries[route])
+	return f.targets(f.entersAmong(route), f.Plan.Routes.Shapes[home].Entries[route])
+}
+
+// entersAmong returns the module on whose replicas a route's requests begin.
+func (f *fabric) entersAmong(r int) int {
+	if module, ok := route.EntersAt(&f.Release.Program, f.Plan.Routes, r); ok {
+		return module
+	}
+	return f.Release.Program.Routes[r].Module
 }
 
 // follow spreads a route's calls over the shapes, and returns the remote ones.
@@ -292,6 +303,9 @@ func (f *fabric) follow(route int, entered []float64) (remote float64) {
 			for s, n := range runs[method] {
 				n *= float64(call.Times*call.Percent) / 100
 				local := n * f.localPart(s, module)
+				if method == entry && module == f.entersAmong(route) {
+					local = max(local, n*(1-busyKeys)/float64(call.Times))
+				}
 				runs[call.Method][s] += local
 				f.cpu[s] += (n - local) * f.halfCall(call.Method)
 				if left += n - local; n > 0 {

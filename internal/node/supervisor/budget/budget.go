@@ -12,6 +12,7 @@ package budget
 
 import (
 	"context"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,8 +33,9 @@ const (
 	idleDiscount = 2
 	// A machine with under leastIdle left over counts as full.
 	leastIdle = 0.05
-	// Work counts as slowed for slowedHold after it has had to rest on under slowShare of the machine.
-	slowShare, slowedHold = 0.5, 5 * time.Second
+	// Work counts as slowed for slowedHold after it has had to rest, for slowRest of the time, on under slowShare
+	// of the machine. Work that mostly waits for something else rests only now and then.
+	slowRest, slowShare, slowedHold = 0.25, 0.5, 5 * time.Second
 )
 
 // Budget is one node's allowance. It has no goroutine, and takes samples as it is used.
@@ -54,6 +56,9 @@ type Budget struct {
 	settled  time.Time
 	resting  bool
 	slowedAt time.Time
+	// restedPart is the recent part of the time in which work has rested, as of sampled, when allRested was restedBefore.
+	restedPart   float64
+	restedBefore time.Duration
 	// allSpent and allRested only rise.
 	allSpent, allRested time.Duration
 }
@@ -92,7 +97,7 @@ func (b *Budget) Rest() time.Duration {
 	if !b.resting {
 		return 0
 	}
-	if b.share < slowShare*b.policy.owned() {
+	if b.share < slowShare*b.policy.owned() && b.restedPart >= slowRest {
 		b.slowedAt = b.settled
 	}
 	if b.owed.Seconds() >= b.share*sampleEvery.Seconds() {
@@ -146,7 +151,9 @@ func (b *Budget) settle() {
 	b.owed, b.settled = min(max(b.owed-paid, -mostCredit), mostDebt), now
 	if elapsed := now.Sub(b.sampled); elapsed >= sampleEvery {
 		b.policy.observe(b.sample(), elapsed, b.spent)
-		b.sampled, b.spent = now, 0
+		part := (b.allRested - b.restedBefore).Seconds() / elapsed.Seconds()
+		b.restedPart = part + (b.restedPart-part)*math.Exp(-elapsed.Seconds()/recentTime.Seconds())
+		b.sampled, b.spent, b.restedBefore = now, 0, b.allRested
 	}
 	b.share = b.policy.share(b.urgent.Load())
 	if b.share >= b.policy.cores {

@@ -87,6 +87,22 @@ func TestAllWorkSharesATenthOfTheSpareCPUHoweverLongItLasts(t *testing.T) {
 	}
 }
 
+func TestWorkThatMostlySleepsIsNotSlowed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(0.7, 20*time.Millisecond)
+		for range 20 {
+			m.Spend(2 * time.Millisecond)
+			if m.Rest() == 0 {
+				t.Fatal("it did not have to rest")
+			}
+			time.Sleep(time.Second)
+			if slowed, _ := m.State(); slowed {
+				t.Fatal("it counts as slowed")
+			}
+		}
+	})
+}
+
 func TestAStartGetsMoreAndTheIdleClassMoreStillUntilRequestsQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newMachine(0.7, 20*time.Millisecond)
@@ -101,7 +117,7 @@ func TestAStartGetsMoreAndTheIdleClassMoreStillUntilRequestsQueue(t *testing.T) 
 }
 
 func TestAHypervisorsStallsDoNotStopAStart(t *testing.T) {
-	for stolen, want := range map[float64]float64{0: 0, 0.3: 0.025} {
+	for stolen, want := range map[float64]float64{0: 0, 0.3: 0.055, 0.6: 0.085} {
 		p := policy{cores: 1, hostCores: 1, usualSpare: 1}
 		sample := Sample{Requests: 400, Queued: 8 * time.Second, Idle: 0.25, Stolen: stolen, Starting: true}
 		p.observe(sample, time.Hour, 0)

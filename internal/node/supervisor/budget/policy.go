@@ -163,9 +163,10 @@ func (p *policy) share(urgent bool) float64 {
 		factor = startingFactor
 	}
 	share := calm * max(factor*spareShare*p.spare()+freed, leastShare)
-	// A hypervisor's stalls make queues that no pause would shorten, and the whole fleet waits for a start.
+	// A hypervisor's stalls make queues that no pause would shorten, and the whole fleet waits for a start. Stolen
+	// time counts as spare, or the machines that lose the most, and are given the fewest calls, would start the slowest.
 	if p.starting && p.overloadedFor == 0 && p.stolen > stallingSteal {
-		share = max(share, spareShare*p.spare())
+		share = max(share, spareShare*(p.spare()+p.stolen))
 	}
 	// Where most of the CPU is idle, queueing has some other cause, which the new version may cure.
 	share = max(share, (p.spare()-mostlyIdle)/(1-mostlyIdle))

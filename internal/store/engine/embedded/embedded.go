@@ -116,13 +116,12 @@ func (e *Engine) Found(ctx context.Context, servers []string) error {
 	return err
 }
 
-// Await implements engine.Engine. A leader that is cut off does not pass.
+// Await implements engine.Engine. A leader that is cut off passes, but its next View fails.
 func (e *Engine) Await(ctx context.Context) (kv.Description, error) {
 	for {
 		status, changed := e.group.Status()
 		if status.Leading {
-			_, err := e.group.Confirm(ctx)
-			return kv.Description{Receipts: len(status.Members) == 3}, err
+			return kv.Description{Receipts: len(status.Members) == 3}, nil
 		}
 		select {
 		case <-changed:

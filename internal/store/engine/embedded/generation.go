@@ -29,10 +29,10 @@ type generation struct {
 	// room is how many buckets the index takes once it has outgrown fewBuckets.
 	room int
 
-	newest []int32                          // the last version in each bucket
-	lanes  [256][]int32                     // the versions by the first byte of their keys
-	sorted [256]atomic.Pointer[[]sortedRun] // for each lane
-	drops  []drop                           // replaced and never changed, since readers keep it
+	newest []int32                            // the last version in each bucket
+	lanes  [256][]int32                       // the versions by the first byte of their keys
+	sorted [256]atomic.Pointer[[]coveringRun] // for each lane
+	drops  []drop                             // replaced and never changed, since readers keep it
 }
 
 // A rowLog holds a generation's rows in the order of their writes.

@@ -201,8 +201,8 @@ func TestScansSortTheVersionsAndStillShowTheirOwnMoment(t *testing.T) {
 			}
 		}
 	}
-	if runs := *m.young.sorted['r'].Load(); len(runs) != len(m.young.lanes['r'])/runLength {
-		t.Errorf("only %d runs are sorted, so the rest stay in the way of every later page", len(runs))
+	if runs := *m.young.sorted['r'].Load(); covered(runs) != len(m.young.lanes['r']) || len(runs) > 5 {
+		t.Errorf("%d runs cover %d of %d versions, so every later page must search more", len(runs), covered(runs), len(m.young.lanes['r']))
 	}
 }
 

@@ -17,10 +17,10 @@ import (
 	"github.com/placewell/placewell/internal/store/engine"
 )
 
-var rangeSeeds = flag.Uint64("range-seeds", 8, "how many histories to compare ranges in")
+var rangeSeeds = flag.Uint64("range-seeds", 16, "how many histories to compare ranges in")
 
 // A history has a row in every place that Range merges: proposals, sorted runs, the versions
-// after those, a sealed generation and the database. Its commands fill about a run each.
+// after those, a sealed generation and the database. Its commands fill about a run each, or far less.
 type history struct {
 	*testing.T
 	random  *rand.Rand
@@ -121,7 +121,7 @@ func TestARangeAgreesWithAModelWhereverItsRowsLie(t *testing.T) {
 			}
 			var readers []func()
 			for range 30 {
-				next := h.change(h.model, h.random.IntN(2*runLength))
+				next := h.change(h.model, h.random.IntN([]int{2 * runLength, 4 * shortestRun}[seed/4%2]))
 				must.Have(h.machine.Apply(nil, 1, next.encode()))(t)
 				if h.random.IntN(3) == 0 {
 					h.advance()
@@ -132,5 +132,27 @@ func TestARangeAgreesWithAModelWhereverItsRowsLie(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// BenchmarkRangeBesideWrites reads 20 rows after each small command, in a generation that holds up to 200,000 versions.
+func BenchmarkRangeBesideWrites(b *testing.B) {
+	db := must.Have(pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Logger: silent{pebble.DefaultLogger}}))(b)
+	b.Cleanup(func() { must.Pass(b, db.Close()) })
+	m, random := newMachine(generationBytes), rand.New(rand.NewPCG(1, 1))
+	for i := 0; b.Loop(); i++ {
+		if len(m.young.versions) > 200_000 {
+			m = newMachine(generationBytes)
+		}
+		next := command{base: m.stamp, stamp: fmt.Append(nil, i)}
+		for range 20 {
+			next.Rows = append(next.Rows, engine.Row{Key: fmt.Sprintf("r%016x", random.Uint64()), Value: make([]byte, 60)})
+		}
+		must.Have(m.Apply(nil, 1, next.encode()))(b)
+		held, rows, err := m.open(db)
+		must.Pass(b, err)
+		group := fmt.Sprintf("r%03x", random.IntN(1<<12))
+		must.Have((&reader{held: held, rows: rows}).Range(group, group+"z", 20, 1<<20))(b)
+		must.Pass(b, rows.Close())
 	}
 }
