@@ -30,6 +30,7 @@ The tests' encodings with a format number, a nonce, gob's map or compression now
 
 **What is refused, though it is right.** A type that stores the time in seconds, or drops old entries as it reads them, looks like one that lacks a field. It needs `TrustMethods`.
 The option was first for a whole table, and had no effect in a rollback. The tester showed that a rollback was then an outage for such a type. Now it names one type, and always holds.
+A draining version or a rollback at first still kept the stored bytes of an unchanged value, which [lost data under a new key](bugs/put-after-rollback-keeps-old-bytes.md).
 
 ## An order that only one build keeps
 

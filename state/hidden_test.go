@@ -219,7 +219,7 @@ func TestOnlyTrustedMethodsDropBytes(t *testing.T) {
 	}
 	draining, newest := store.Deploy(trusted).Context(), store.Deploy(trusted).Context()
 	must.Pass(t, change(draining, trusted, func(m *member) { m.Visits++ }))
-	expectOfNewBuild(newest, t, trusted, member{1, lisbon, 5})
+	expectOfNewBuild(newest, t, trusted, member{1, site{city: "Lisbon"}, 5})
 	must.Pass(t, change(draining, trusted, move))
 	expectError(t, change(newest, trusted, func(m *member) { m.Permits++ }), "the field Permits")
 	expectOfNewBuild(newest, t, trusted, member{1, site{city: "Porto"}, 5})

@@ -21,7 +21,7 @@ type Understander = table.Understander
 //
 //	var Customers = state.NewTable[Customer]("customers", state.TrustMethods[Address]())
 //
-// From then on, only T's methods can keep what a later version adds to a value that this one changes.
+// From then on, each write stores the bytes that T's methods give it, so only they can keep what a later version adds.
 func TrustMethods[T any]() Option {
 	return func(o *table.Options) { o.Trusted = append(o.Trusted, reflect.TypeFor[T]()) }
 }

@@ -30,6 +30,8 @@ type preserver struct {
 	converts bool
 	// readings has the stored values that the write should not simply marshal again.
 	readings map[*node]*reading
+	// declared has the stored values that their type says it understands. Their bytes never stand for those that a write was given.
+	declared map[*node]bool
 }
 
 // preserve returns data, which has the schema d.forms[to], with the hidden bytes of s that it would otherwise drop.
@@ -71,22 +73,22 @@ type spelling struct {
 	data string
 }
 
-// readOld fills readings. Only the newest build gives an unchanged value a new spelling, which must have all of the old or be trusted.
+// readOld fills readings. A type that the program trusts, or that says it understands the stored bytes, is written as it is given,
+// since the new bytes may matter, as under a new key. Only the newest build gives any other unchanged value a new spelling.
 func (p *preserver) readOld() {
 	written := map[spelling]bool{}
 	for _, n := range p.next.marshalled {
 		written[spelling{n.typ, string(n.data)}] = true
 	}
-	p.readings = map[*node]*reading{}
+	p.readings, p.declared = map[*node]*reading{}, map[*node]bool{}
 	for _, n := range p.old.marshalled {
-		isTrusted := slices.Contains(p.trusted, n.typ)
-		if n.data == nil || written[spelling{n.typ, string(n.data)}] || isTrusted && !p.use.Superseded {
+		if n.data == nil || written[spelling{n.typ, string(n.data)}] || slices.Contains(p.trusted, n.typ) {
 			continue
 		}
 		r := readAgain(n.part, n.data)
 		mayRespell := !p.use.Superseded && r.understood
 		if !bytes.Equal(r.again, r.stored) && (!mayRespell || n.isInKey()) {
-			p.readings[n] = r
+			p.readings[n], p.declared[n] = r, r.understood && saysItUnderstands(n.unmarshal(n.data), n.data)
 		}
 	}
 }
@@ -109,7 +111,7 @@ func (p *preserver) hasEveryRest() bool {
 // mayReplace reports whether a write may change a stored value.
 func (p *preserver) mayReplace(n *node) bool {
 	r := p.readings[n]
-	return r == nil || r.understood || slices.Contains(p.trusted, n.typ)
+	return r == nil || r.understood
 }
 
 // classify gives each holder its class.
@@ -256,7 +258,7 @@ func (p *preserver) keepMarshalled() (map[*node][]byte, error) {
 			}
 			count := min(len(old), len(next))
 			for i, n := range old[:count] {
-				if p.readings[n] != nil {
+				if p.readings[n] != nil && !p.declared[n] {
 					kept[next[i]] = n.data
 				}
 			}
