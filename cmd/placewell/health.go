@@ -46,7 +46,7 @@ func (o operator) clusterStatus(ctx context.Context) (s clusterStatus, err error
 	return s, nil
 }
 
-// releases counts the members that run each release of Placewell, as in "on v0.9.0".
+// releases counts the members that run each release of Placewell, as in "on v0.10.0".
 func (s clusterStatus) releases() map[string]uint64 {
 	members := map[string]uint64{}
 	for _, r := range slices.Concat(s.Managers, slices.Concat(s.Shards...)) {

@@ -64,7 +64,7 @@ func TestUpgradeKeepsEarlierAnswers(t *testing.T) {
 		for _, m := range slices.Concat(r.Managers, r.Shards[0]) {
 			r.ok("await", m.Address)
 		}
-		if e == previous {
+		if e.buildsRun() {
 			r.awaitService()
 			r.checkKeys(e)
 		}

@@ -25,12 +25,13 @@ type release struct {
 }
 
 var (
-	previous = &release{name: "v0.8.0"}
+	previous = &release{name: "v0.9.0"}
+	v08      = &release{name: "v0.8.0"}
 	v07      = &release{name: "v0.7.0"}
 	v06      = &release{name: "v0.6.0", hashed: true}
 	v05      = &release{name: "v0.5.0", hashed: true}
 	v04      = &release{name: "v0.4.0", hashed: true}
-	earlier  = []*release{previous, v07, v06, v05, v04}
+	earlier  = []*release{previous, v08, v07, v06, v05, v04}
 
 	checkouts = flag.String("releases", "", "a directory with a checkout of each earlier release, under its name")
 )
@@ -42,6 +43,9 @@ var shapes = []string{"old", "both", "new"}
 
 // refusal is how this release names e when it refuses it. v0.5.0 and v0.4.0 cannot be told apart.
 func (e *release) refusal() string { return "Placewell release " + max(e.name, v05.name) }
+
+// buildsRun reports whether this release runs the builds of e.
+func (e *release) buildsRun() bool { return e == previous || e == v08 }
 
 // rebuilt returns this release's build of one of e's shapes.
 func (e *release) rebuilt(shape string) string {

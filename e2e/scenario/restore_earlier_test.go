@@ -36,7 +36,7 @@ func TestUpgradeOpensEarlierDisks(t *testing.T) {
 			r.t.Fatalf("the status was %+v, and is %+v", before, after)
 		}
 		r.ok("freeze", "--undo")
-		if e != previous {
+		if !e.buildsRun() {
 			refusesBuildsOf(r, e)
 		}
 		r.awaitService()
@@ -68,12 +68,12 @@ func isClosedTo(r *rig, e *release) {
 	servers := slices.Concat(r.Managers, r.Shards[0])
 	r.restartOn(e.binaries(r.t), servers...)
 	r.awaitLog("unknown format of the managers' state", r.Managers...)
-	r.awaitLog("has format 5", r.Shards[0]...)
+	r.awaitLog("has format 6", r.Shards[0]...)
 	for _, m := range r.Managers {
 		must.Pass(r.t, os.Rename(m.Dir, m.Dir+".upgraded"))
 	}
 	r.empty(r.Managers...)
-	r.says(r.try("restore", "managers", r.file("managers")), "its format is 5")
+	r.says(r.try("restore", "managers", r.file("managers")), "its format is 6")
 	for _, m := range r.Managers {
 		m.Kill()
 		must.Pass(r.t, errors.Join(os.RemoveAll(m.Dir), os.Rename(m.Dir+".upgraded", m.Dir)))
@@ -108,14 +108,14 @@ func TestUpgradeRestoresEarlierBackups(t *testing.T) {
 		}
 		r.install(today(), "placewell")
 		build := e.rebuilt
-		if e == previous {
+		if e.buildsRun() {
 			build = r.binary
 		}
 		r.start(slices.Concat(stores, r.Machines)...)
 		r.empty(r.Managers...)
 		_ = r.try("restore", "managers", r.file("managers"), "--keep-config") // It gives the verdict only if the shards have their leaders by then.
 		r.vouch()
-		if e == previous {
+		if e.buildsRun() {
 			r.awaitProblem("counters")
 		} else {
 			r.awaitProblem(e.refusal())
@@ -207,7 +207,7 @@ func TestUpgradeOpensABackupFromInsideAWindow(t *testing.T) {
 		must.Pass(r.t, r.restore("store", "store"))
 		r.start(r.Machines...)
 		r.says(r.deploy(e.rebuilt("new"), "--allow-breaking"), "counters")
-		if e != previous {
+		if !e.buildsRun() {
 			refusesBuildsOf(r, e)
 		}
 		r.awaitService()

@@ -88,8 +88,8 @@ func TestUpgradeMustEndBeforeASlotIsMoved(t *testing.T) {
 	second := r.newShard("second")
 	r.ok("shard", "add", addressesOf(second))
 	r.restartOn(today(), r.Managers...)
-	r.awaitRefusedRemoval("every store server must run v0.9.0")
-	r.says(r.try("shard", "add", addressesOf(r.newShard("third"))), "every store server must run v0.9.0")
+	r.awaitRefusedRemoval("every store server must run v0.10.0")
+	r.says(r.try("shard", "add", addressesOf(r.newShard("third"))), "every store server must run v0.10.0")
 }
 
 func (r *rig) awaitRefusedRemoval(refusal string) {

@@ -52,18 +52,26 @@ func (r *rig) refusesUpgrade(m *local.Member, cluster *release) (refusal error) 
 	if m.Gateway == "" {
 		r.ok("await", m.Address)
 	}
-	r.awaitService()
 	return refusal
 }
 
+// stopAndUpgradeTo starts all members on a release at once, which checks none of their builds.
+func (r *rig) stopAndUpgradeTo(e *release) {
+	r.restartOn(e.binaries(r.t), r.Members()...)
+	r.install(e.binaries(r.t), shapes...)
+	for _, m := range slices.Concat(r.Managers, r.Shards[0]) {
+		r.ok("await", m.Address)
+	}
+}
+
 func TestUpgradeWaitsUntilNoEarlierBuildIsNeeded(t *testing.T) {
-	r := newEarlierRig(t, previous)
+	r := newEarlierRig(t, v08)
 	must.Pass(t, r.deploy(filepath.Join(v07.binaries(t), "old")))
+	r.stopAndUpgradeTo(previous)
 	manager := r.Managers[0]
-	r.says(r.refusesUpgrade(manager, previous), "version 2 serves", v07.refusal(), "build the program with v0.8.0")
+	r.says(r.refusesUpgrade(manager, previous), "version 2 serves", v07.refusal(), "build the program with v0.9.0", "stop every member")
 	r.says(r.refusesUpgrade(r.Shards[0][0], previous), "upgrade the managers first")
 	r.says(r.refusesUpgrade(r.Machines[0], previous), "upgrade the managers first")
-	r.count(1, 2)
 
 	// The managers are refused even if none is left to answer, since the other members run.
 	for _, m := range r.Managers {
@@ -75,13 +83,15 @@ func TestUpgradeWaitsUntilNoEarlierBuildIsNeeded(t *testing.T) {
 		r.says(m.Err(), "version 2 serves")
 	}
 	r.restartOn(previous.binaries(t), r.Managers...)
-	r.awaitService()
+	r.awaitProblem(v07.refusal())
 
 	// A rollback passes over a build that is the same as the serving one, so one more deploy of that is not enough.
 	for range 2 {
 		must.Pass(t, r.deploy(r.binary("old")))
 	}
 	refusal := r.refusesUpgrade(manager, previous)
+	r.awaitService()
+	r.count(1, 2)
 	r.says(refusal, "version 2 is the target of a rollback", v07.refusal())
 	counts := regexp.MustCompile(`--again. (\d) times`).FindAllStringSubmatch(refusal.Error(), -1)
 	for range must.Have(strconv.Atoi(counts[len(counts)-1][1]))(t) - 1 {
@@ -96,10 +106,11 @@ func TestUpgradeWaitsUntilNoEarlierBuildIsNeeded(t *testing.T) {
 
 // A build that only a rollback by number could reach does not hold up the upgrade.
 func TestUpgradeKeepsTheRollbackToABuildOfThePreviousRelease(t *testing.T) {
-	r := newEarlierRig(t, previous)
-	for _, build := range []string{filepath.Join(v07.binaries(t), "old"), r.binary("old"), r.binary("both")} {
-		must.Pass(t, r.deploy(build))
-	}
+	r := newEarlierRig(t, v08)
+	must.Pass(t, r.deploy(filepath.Join(v07.binaries(t), "old")))
+	r.stopAndUpgradeTo(previous)
+	must.Pass(t, r.deploy(r.binary("old")))
+	must.Pass(t, r.deploy(r.binary("both")))
 	for _, m := range slices.Concat(r.Managers, r.Shards[0]) {
 		r.restartOn(today(), m)
 		r.ok("await", m.Address)
@@ -114,17 +125,17 @@ func TestUpgradeKeepsTheRollbackToABuildOfThePreviousRelease(t *testing.T) {
 // The builds of v0.6.0 ran under v0.8.0, so its disks may hold a conversion that one of them left unfinished.
 func TestUpgradeOfAStoppedClusterThatNeedsAnEarlierBuild(t *testing.T) {
 	r := newEarlierRig(t, v06)
-	r.restartOn(previous.binaries(t), r.Members()...)
+	r.restartOn(v08.binaries(t), r.Members()...)
 	for _, m := range r.Managers {
 		m.AddFlags("--rollback-window=1h")
 	}
-	r.restartOn(previous.binaries(t), r.Managers...)
+	r.restartOn(v08.binaries(t), r.Managers...)
 	r.awaitService()
 	r.expectBody("/contact/ann?name=Ann&phone=555", "{Ann 555}")
 	must.Pass(t, r.deploy(r.binary("both")))
 	r.expectBody("/contact/ann?name=Anne", "{Anne}")
 	r.expectBody("/add/late/7", "7")
-	r.says(r.refusesUpgrade(r.Managers[0], previous), v06.refusal(), "stop every member")
+	r.says(r.refusesUpgrade(r.Managers[0], v08), v08.refusal(), "stop them all")
 
 	r.restartOn(today(), r.Members()...)
 	refusesBuildsOf(r, v06)
@@ -138,7 +149,7 @@ func TestUpgradeOfAStoppedClusterThatNeedsAnEarlierBuild(t *testing.T) {
 // One member of each kind is upgraded straight from a release before the previous one. Then the cluster is, and old members return.
 func TestUpgradeRefusesRetiredMembers(t *testing.T) {
 	t.Parallel()
-	for _, e := range []*release{v07, v06, v05} {
+	for _, e := range []*release{v08, v07, v06, v05} {
 		t.Run(e.name, func(t *testing.T) { refusesMembersOf(t, e) })
 	}
 }
@@ -150,7 +161,7 @@ func TestUpgradeRefusesRetiredManagersWhateverTheLogHolds(t *testing.T) {
 	must.Pass(t, manager.Stop())
 	r.restartOn(today(), manager)
 	must.Eventually(t, "the manager exits", func() bool { return manager.Err() != nil })
-	r.says(manager.Err(), "runs "+v05.refusal(), "upgrade every member to v0.8.0")
+	r.says(manager.Err(), "runs "+v05.refusal(), "upgrade every member to v0.9.0")
 	r.restartOn(v05.binaries(t), manager)
 	r.ok("await", manager.Address)
 }
@@ -159,7 +170,8 @@ func refusesMembersOf(t *testing.T, e *release) {
 	r := newEarlierRig(t, e)
 	store, machine := r.Shards[0][1], r.Machines[0]
 	for _, m := range []*local.Member{r.Managers[0], store, machine} {
-		r.says(r.refusesUpgrade(m, e), "runs "+e.refusal(), "upgrade every member to v0.8.0")
+		r.says(r.refusesUpgrade(m, e), "runs "+e.refusal(), "upgrade every member to v0.9.0")
+		r.awaitService()
 	}
 	r.count(1, 2)
 	r.install(today(), "placewell")
@@ -181,4 +193,4 @@ func refusesMembersOf(t *testing.T, e *release) {
 }
 
 // managersUpgraded names the release, since the same logs hold the line in which earlier managers raised their own format.
-const managersUpgraded = "closed to earlier releases release=v0.9.0"
+const managersUpgraded = "closed to earlier releases release=v0.10.0"

@@ -67,7 +67,7 @@ func TestUpgradeUnderLoad(t *testing.T) {
 			}
 			faults.Operator.Say("%s is upgraded", m.Name)
 		}
-		if status, err := c.Run(ctx, "status"); !strings.Contains(string(status), fmt.Sprintf("members   %d on v0.9.0\n", len(members))) {
+		if status, err := c.Run(ctx, "status"); !strings.Contains(string(status), fmt.Sprintf("members   %d on v0.10.0\n", len(members))) {
 			t.Errorf("the status does not show every member as upgraded (%v):\n%s", err, status)
 		}
 		return reach(ctx, faults, 2, admin.Done)
@@ -108,7 +108,7 @@ func TestUpgradeThatStopsHalfWay(t *testing.T) {
 	must.Pass(t, r.deploy(r.binary("both")))
 	r.count(1, 2)
 	r.install(today(), "placewell")
-	if status := r.ok("status"); !strings.Contains(status, "6 on v0.8.0, 2 on v0.9.0") {
+	if status := r.ok("status"); !strings.Contains(status, "6 on v0.9.0, 2 on v0.10.0") {
 		t.Errorf("the status does not show the releases:\n%s", status)
 	}
 
@@ -126,11 +126,11 @@ func TestUpgradeComesBeforeABuildOfThisRelease(t *testing.T) {
 	r := newEarlierRig(t, previous)
 	rebuilt := today() + "/old"
 	r.install(today(), "placewell")
-	r.says(r.deploy(rebuilt), "needs every manager to run v0.9.0")
+	r.says(r.deploy(rebuilt), "needs every manager to run v0.10.0")
 	r.restartOn(today(), r.Managers...)
 	r.awaitLog(managersUpgraded, r.Managers...)
 	r.awaitService()
-	r.says(r.deploy(rebuilt), "needs every node to run v0.9.0")
+	r.says(r.deploy(rebuilt), "needs every node to run v0.10.0")
 	r.install(previous.binaries(t), "placewell")
 	r.says(r.deploy(rebuilt), "upgrade the command")
 	must.Pass(t, r.deploy(r.binary("both")))
@@ -150,7 +150,7 @@ func TestUpgradeIsAskedOfANodeThatJoinsWithTheOlderRelease(t *testing.T) {
 	r.restartOn(previous.binaries(t), late)
 	r.install(today(), "placewell")
 	must.Eventually(t, "the status asks for the node's upgrade", func() bool {
-		return strings.Contains(r.ok("status"), "built with v0.9.0, and its node runs v0.8.0; upgrade the node")
+		return strings.Contains(r.ok("status"), "built with v0.10.0, and its node runs v0.9.0; upgrade the node")
 	})
 	r.restartOn(today(), late)
 	r.ok("await", late.Name)

@@ -47,6 +47,9 @@ func (s *leasedStore) isExclusive() bool {
 // MayDefer implements kv.Deferrer. Another process may send a deferred write, so it could land after an exclusiveTerm.
 func (s *leasedStore) MayDefer() bool { return !s.isExclusive() && kv.MayDefer(s.Store) }
 
+// HasFormat implements kv.Formatted.
+func (s *leasedStore) HasFormat(format uint64) bool { return kv.HasFormat(s.Store, format) }
+
 // Reserve implements kv.Admitter.
 func (s *leasedStore) Reserve(slot int, p kv.Priority, limit time.Duration) (time.Duration, bool) {
 	return kv.Reserve(s.Store, slot, p, limit)

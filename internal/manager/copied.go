@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/copied"
 	"github.com/placewell/placewell/internal/cluster/schema"
@@ -34,7 +33,7 @@ func (t *copyTree) update(now time.Time, serving control.Version, placers []*pla
 	t.chooseTables(now, serving, placers)
 	var up []string
 	for i := 0; i < len(nodes) && len(t.common.Tables) > 0; i++ {
-		if n := nodes[i]; n.Up && n.Machine.Release > release.Previous {
+		if n := nodes[i]; n.Up {
 			up = append(up, n.Machine.Address)
 		}
 	}

@@ -27,7 +27,7 @@ func (d *dispatcher) publishGateways(v *dispatch, nodes []fleet.Node) {
 	for i, r := range program.Routes {
 		key := admin.RouteKey{Param: r.KeyParam}
 		// The processes of an older build have no buckets of keys, so a proxy cannot find their owners.
-		if plan.Routes != nil && program.Release >= release.Current {
+		if plan.Routes != nil && program.Release > release.OldestBuild {
 			if module, ok := route.EntersAt(program, plan.Routes, i); ok {
 				key.Module = program.Modules[module].Name
 				gateways.Owners[key.Module] = v.directory.Owners(module)

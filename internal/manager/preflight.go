@@ -25,7 +25,7 @@ import (
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
-// Members of this release do not run a build whose library is older than the previous one. So a running cluster that
+// Members of this release do not run a build whose library is older than release.OldestBuild. So a running cluster that
 // needs such a build must not begin its upgrade. A cluster that has been stopped has no service to lose, and may.
 
 // preflightTime is how long the other members have to show that they run.

@@ -34,9 +34,6 @@ func (r *leaderState) configOf(release *control.Release, version control.Version
 }
 
 func (r *leaderState) resolveNext(_ context.Context, file []byte) ([]byte, error) {
-	if err := r.requireUpgraded("a file with " + settings.ApartLine); err != nil {
-		return nil, err
-	}
 	return r.resolve(file, r.state().Last+1)
 }
 

@@ -18,7 +18,7 @@ import (
 // format instead, so raising that any sooner would cost the group its majority.
 
 // upgradedKey is set by the first command of the raised format.
-const upgradedKey = records.Key[bool]("upgraded to v0.9.0")
+const upgradedKey = records.Key[bool]("upgraded to v0.10.0")
 
 // upgraded reports whether the log may hold parts that are new in this release.
 func (r *leaderState) upgraded() bool { return r.raised.Load() }

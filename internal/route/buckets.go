@@ -19,7 +19,7 @@ func bucketHash(module string, bucket uint64) uint64 { return mix(xxhash.Sum64St
 // keyHash returns the hash by which a key's owners are ranked.
 func (r *Router) keyHash(module int, key string) uint64 {
 	hash := xxhash.Sum64String(key)
-	if r.config.Program.Release == release.Previous { // Its processes have no buckets, and its gateways must agree with them.
+	if r.config.Program.Release == release.OldestBuild { // Its processes have no buckets, and its gateways must agree with them.
 		return mix(hash + uint64(module))
 	}
 	return bucketHash(r.config.Program.Modules[module].Name, hash%KeyBuckets)

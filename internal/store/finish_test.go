@@ -161,11 +161,11 @@ func TestOnlyAStoreWhoseEveryShardIsUpgradedTakesDeferredWrites(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
 	c.addShard(1, "")
-	must.Pass(t, c.manager.Configure(t.Context(), kv.Settings{Map: c.shards, Format: kv.PreviousRowFormat}))
+	must.Pass(t, c.manager.Configure(t.Context(), kv.Settings{Map: c.shards, Format: kv.FinishFormat - 1}))
 	s := c.client(pki.Process)
 	x := begin(t, s)
 	if s.MayDefer() {
-		t.Error("a client would defer writes at a shard that the previous release can read")
+		t.Error("a client would defer writes at a shard whose format has none")
 	}
 	x.deferPut("new", kv.Key{Space: "staged"})
 	if leg := x.Legs(s, &x.Decision)[0]; !errors.Is(errorOf(s.Step(t.Context(), leg.Write, leg.Step)), kv.ErrOldFormat) {

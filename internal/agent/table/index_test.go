@@ -179,6 +179,8 @@ type deferringStore struct{ hookedStore }
 
 func (*deferringStore) MayDefer() bool { return true }
 
+func (*deferringStore) HasFormat(uint64) bool { return true }
+
 func TestEntriesTakeNoStepOfTheirOwn(t *testing.T) {
 	t.Parallel()
 	var steps atomic.Int64

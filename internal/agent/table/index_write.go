@@ -104,7 +104,7 @@ type move struct {
 // makeAtOnce makes a move in one write, if one shard has all its keys and the record is as the process saw it last.
 func (o *operation) makeAtOnce(ctx context.Context, key kv.Key, m move) (made bool, _ error) {
 	store, seen := o.config.Store, o.cache.get(key)
-	if !kv.MayDefer(store) || !bytes.Equal(seen.Value, m.old) || len(m.next) > kv.MaxRiderBytes || len(m.entries) >= kv.MaxRiders {
+	if !kv.MayDefer(store) || !kv.HasFormat(store, kv.RefinedFormat) || !bytes.Equal(seen.Value, m.old) || len(m.next) > kv.MaxRiderBytes || len(m.entries) >= kv.MaxRiders {
 		return false, nil
 	}
 	writes := []kv.Rider{{Kind: kv.StepSwap, Write: kv.Write{Key: key, If: seen.Revision, Value: m.next, Delete: m.next == nil}}}

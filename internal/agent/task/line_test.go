@@ -138,7 +138,7 @@ func TestATaskWhoseFallbackCannotBeSentIsKept(t *testing.T) {
 	})
 }
 
-// An earlierShard keeps no stamps, as one of v0.8.0, which would store commands as a record.
+// An earlierShard keeps no stamps, as one of v0.9.0, which would store commands as a record.
 type earlierShard struct{ kv.Store }
 
 func (s earlierShard) Step(ctx context.Context, w kv.Write, step kv.Step) (kv.Answer, error) {

@@ -10,14 +10,16 @@ import "fmt"
 // Number orders the releases.
 type Number int
 
-// The releases that this one knows. Members and builds of any before Previous are refused.
+// The releases that this one knows. Members of any before Previous are refused, and so are builds of any before OldestBuild.
 const (
 	// Unnumbered stands for v0.5.0 and all before it, which give no number.
 	Unnumbered Number = 0
-	// Previous is v0.8.0.
-	Previous Number = 3
-	// Current is v0.9.0.
-	Current Number = 4
+	// OldestBuild is v0.8.0.
+	OldestBuild Number = 3
+	// Previous is v0.9.0.
+	Previous Number = 4
+	// Current is v0.10.0.
+	Current Number = 5
 )
 
 func (n Number) String() string { return fmt.Sprintf("v0.%d.0", n+5) }
@@ -40,7 +42,7 @@ type MemberError struct {
 }
 
 func (e MemberError) Error() string {
-	return fmt.Sprintf("%s runs Placewell %v; upgrade every member to %s (f7406275) first, or stop them all and start them on %s",
+	return fmt.Sprintf("%s runs Placewell %v; upgrade every member to %s (420e2a13) first, or stop them all and start them on %s",
 		e.Name, e.Runs.Refusal(), Previous, Current)
 }
 

@@ -27,7 +27,7 @@ type none struct{}
 var (
 	download = rpc.Op[string, none](1)
 	upload   = rpc.Op[string, none](2)
-	// downloadPacked is download in Zstandard's format. A member of v0.8.0 lacks it.
+	// downloadPacked is download in Zstandard's format. A member of v0.9.0 lacks it.
 	downloadPacked = rpc.Op[string, none](3)
 )
 

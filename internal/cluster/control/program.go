@@ -87,7 +87,7 @@ type Program struct {
 
 // CheckLibrary returns an error if the program was built with a library that is refused.
 func (p *Program) CheckLibrary() error {
-	if p.Release >= release.Previous {
+	if p.Release >= release.OldestBuild {
 		return nil
 	}
 	return fmt.Errorf("it was built with the library of Placewell %w; build it again with %s", p.Release.Refusal(), release.Current)

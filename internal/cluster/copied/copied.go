@@ -11,6 +11,7 @@ package copied
 
 import (
 	"fmt"
+	"hash/crc32"
 	"os"
 	"sync/atomic"
 	"unsafe"
@@ -104,11 +105,8 @@ func (r region) head() *head { return (*head)(unsafe.Pointer(&r[0])) }
 
 func (r region) record(at uint32) *record { return (*record)(unsafe.Pointer(&r[int(at)*wordBytes])) }
 
-// chainOf returns the slot of a key, and the start of its chain.
-func (h *head) chainOf(key string) (number int, _ *slot, _ *atomic.Uint32) {
-	hash := kv.Hash(key)
-	s := &h.slots[hash>>16]
-	return int(hash >> 16), s, &s.chains[uint32(uint16(hash))*chains>>16]
+func (s *slot) chainOf(key string) *atomic.Uint32 {
+	return &s.chains[crc32.ChecksumIEEE(unsafe.Slice(unsafe.StringData(key), len(key)))%chains]
 }
 
 func nameOf(table string) uint64 { return xxhash.Sum64String(table) }

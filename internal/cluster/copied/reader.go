@@ -82,9 +82,9 @@ func (r *Reader) Read(key string) (value []byte, _ kv.Instant, ok bool) {
 	if epoch == 0 {
 		return nil, 0, false
 	}
-	h := at.head()
-	number, s, chain := h.chainOf(key)
-	mark := h.marks[number/BucketSlots].Load()
+	h, number := at.head(), kv.Slot(key)
+	s := &h.slots[number]
+	chain, mark := s.chainOf(key), h.marks[number/BucketSlots].Load()
 	for range readTries {
 		if lock := s.lock.Load(); lock%2 == 0 {
 			value, own := at.find(s, lock, chain.Load(), key)

@@ -152,7 +152,9 @@ func SlotOf(name []byte) int { return kv.Slot(unsafe.String(unsafe.SliceData(nam
 
 // linkTo returns the slot of a name, and the link that leads to its record or else ends its chain.
 func (w *Writer) linkTo(name []byte) (number int, s *slot, link *atomic.Uint32) {
-	number, s, link = w.region.head().chainOf(unsafe.String(unsafe.SliceData(name), len(name)))
+	number = SlotOf(name)
+	s = &w.region.head().slots[number]
+	link = s.chainOf(unsafe.String(unsafe.SliceData(name), len(name)))
 	for at := link.Load(); at != 0 && !bytes.Equal(w.change(at).Name, name); at = link.Load() {
 		link = &w.region.record(at).next
 	}

@@ -21,7 +21,7 @@ var abortedAnswer = (&relay.Answer{Result: relay.Result{Outcome: relay.Aborted, 
 func (e entry) isAtomicClaim() bool { return e.state == running && len(e.answer) > 0 }
 
 // AppendTransaction appends what txn.Join needs, if the attempt has begun a transaction. The attempt may be nil.
-// A build of release.Previous must not be told that it may defer writes.
+// A build of release.OldestBuild must not be told that it may defer writes.
 func (l *Ledger) AppendTransaction(buf []byte, a *Attempt, mayDefer bool) []byte {
 	if a == nil || a.txn.ID == 0 {
 		return buf

@@ -23,8 +23,8 @@ import (
 // A backup is a zip archive of a manifest, the managers' state, and each binary
 // under its hash.
 const (
-	// backupFormat 5 has the layout of 1 to 4, and a state that earlier releases must not restore.
-	backupFormat = 5
+	// backupFormat 6 has the layout of 1 to 5, and a state that earlier releases must not restore.
+	backupFormat = 6
 	manifestName = "manifest.json"
 	stateName    = "state"
 	// maxEntry bounds the manifest and the state, which are read into memory.

@@ -13,7 +13,6 @@ import (
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/enrol"
 	"github.com/placewell/placewell/internal/manager/finder"
-	"github.com/placewell/placewell/internal/manager/judge"
 	"github.com/placewell/placewell/internal/manager/planner"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/pki"
@@ -165,9 +164,6 @@ func requireUpgraded(what, leader string, runs release.Number) error {
 
 // understoodBy returns an error if a leader would ignore a part of the deploy.
 func (d Deploy) understoodBy(leader string, runs release.Number) error {
-	if d.Margins != (judge.Margins{}) && runs < release.Current {
-		return requireUpgraded("a margin", leader, runs)
-	}
 	if d.Release.Program.Release < release.Current {
 		return nil
 	}

@@ -14,7 +14,7 @@ const OpGateways = rpc.Op[struct{}, *Gateways](120)
 type Gateways struct {
 	// Routes holds the patterns of the program's routes.
 	Routes []string
-	// Keys says where each route's requests carry their key. A manager of v0.8.0 sends none.
+	// Keys says where each route's requests carry their key.
 	Keys []RouteKey
 	// CallerHeader and CredentialHeaders are the program's.
 	CallerHeader      string
@@ -36,7 +36,7 @@ type RouteKey struct {
 // Gateway is one machine's public port.
 type Gateway struct {
 	Machine, URL, Zone string
-	// Incarnation changes when its node restarts. A manager of v0.8.0 sends neither this nor the Zone.
+	// Incarnation changes when its node restarts. A manager of v0.9.0 sends neither this nor the Zone.
 	Incarnation control.Incarnation
 	// Weights says for each route how many of its requests the machine should get, as a part of the most that any gets.
 	Weights []float32

@@ -82,7 +82,7 @@ type Deploy struct {
 	// Patience is how long green may take to be ready; 0 means five minutes.
 	Patience time.Duration
 	// Since, if set, is the next version number as it was when the command began. A rollback from that number on
-	// drops the deploy, as it would have had the deploy arrived at once. A manager of v0.8.0 drops only those that have arrived.
+	// drops the deploy, as it would have had the deploy arrived at once. A manager of v0.9.0 drops only those that have arrived.
 	Since uint64 `cbor:",omitempty"`
 	// To, if set, is the version whose build a rollback restores.
 	To uint64

@@ -132,7 +132,7 @@ func (c *Client) Resolve(ctx context.Context, file []byte) ([]byte, error) {
 	if !settings.Apart(file) {
 		return file, nil
 	}
-	return callUpgraded(ctx, c, "a file with "+settings.ApartLine, OpResolve, file)
+	return call(ctx, c, OpResolve, file)
 }
 
 // ChangeSecrets makes a change, and follows any rollout that it needs as Deploy does.
@@ -147,5 +147,5 @@ func (c *Client) ChangeSecrets(ctx context.Context, change SecretsChange, progre
 
 // Secrets lists the secrets in the order of their names.
 func (c *Client) Secrets(ctx context.Context) ([]SecretStatus, error) {
-	return callUpgraded(ctx, c, "a secret", OpSecrets, struct{}{})
+	return call(ctx, c, OpSecrets, struct{}{})
 }

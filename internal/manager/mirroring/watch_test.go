@@ -251,8 +251,8 @@ func TestTheReportSaysWhyEachRouteWentUntried(t *testing.T) {
 
 func TestABuildThatCannotRunCopiesIsNeitherSampledNorAwaited(t *testing.T) {
 	for want, change := range map[string]func(old, next *control.Program){
-		"since it is built with v0.8.0":        func(_, next *control.Program) { next.Release, next.Contained = release.Previous, nil },
-		"since version 1 is built with v0.8.0": func(old, _ *control.Program) { old.Release, old.Contained = release.Previous, nil },
+		"since it is built with v0.9.0":        func(_, next *control.Program) { next.Release, next.Contained = release.Previous, nil },
+		"since version 1 is built with v0.9.0": func(old, _ *control.Program) { old.Release, old.Contained = release.Previous, nil },
 		"since no module is Contained":         func(_, next *control.Program) { next.Contained = nil },
 		"Contained in the version that serves": func(old, _ *control.Program) { old.Contained = nil },
 	} {

@@ -24,7 +24,7 @@ const (
 
 // mayTrust reports whether every module has an earlier size, the build can report a heap, and the modules can open together.
 func (p *Planner) mayTrust() bool {
-	return p.program.Release >= release.Current && !slices.Contains(p.hints, 0) && !p.peaks
+	return p.program.Release > release.OldestBuild && !slices.Contains(p.hints, 0) && !p.peaks
 }
 
 // peaksWhileOpening reports whether memory ran out on trust although no module has grown. It would do so again for the next version.

@@ -111,12 +111,12 @@ func TestModulesThatSwapTheirSizesAreMeasured(t *testing.T) {
 	knownbug.Expect(t, "swapped-sizes-are-trusted", wrong)
 }
 
-func TestABuildOfThePreviousReleaseIsMeasured(t *testing.T) {
+func TestABuildThatCannotReportAHeapIsMeasured(t *testing.T) {
 	t.Parallel()
 	c := settled(t, 12)
 	state := throughLog(t, c.Planner.State())
 	c.Deploy(larkspur(t), nil)
-	c.Release.Program.Release = release.Previous
+	c.Release.Program.Release = release.OldestBuild
 	replan(c, state)
 	if c.Run(time.Second); startsTogether(c) {
 		t.Error("it is asked for a heap that it cannot report")

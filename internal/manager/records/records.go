@@ -26,10 +26,10 @@ type Format byte
 const (
 	// Original is what v0.5.0 and earlier releases wrote.
 	Original Format = 1
-	// Previous is the latest format that v0.8.0 reads.
-	Previous Format = 4
+	// Previous is the latest format that v0.9.0 reads.
+	Previous Format = 5
 	// Current must be raised by each release that adds a key or a field.
-	Current Format = 5
+	Current Format = 6
 )
 
 // ErrFormat marks a command or value that this build cannot read.

@@ -16,7 +16,7 @@ func (k *Keeper) followChains(topology *manage.Topology, plan manage.BackupPlan)
 	b := &k.backup
 	b.planning.Lock()
 	defer b.planning.Unlock()
-	if b.leadership == 0 && k.leader.Upgraded() {
+	if b.leadership == 0 {
 		b.leadership = rand.Uint64()
 	}
 	h, err := backupHistoryKey.Get(k.leader.Log())

@@ -29,7 +29,7 @@ type shardProgress struct {
 	Postgres postgresRun `cbor:",omitzero"`
 	// Stale means that the managers have gone back in time, and have not seen the shard serve since. Any number of commits may be later than Seen.
 	Stale bool `cbor:",omitempty"`
-	// Upgraded means that its rows have had kv.PreviousRowFormat.
+	// Upgraded means that its rows have had kv.FencingFormat, which came with release.OldestBuild.
 	Upgraded bool `cbor:",omitempty"`
 }
 
@@ -84,7 +84,7 @@ func (p *progress) noteLosses(topology *manage.Topology, wentBack bool) {
 		known.Stale = known.Stale || wentBack && !remembered
 		known.Lost = known.Lost || in.Stopped || slices.Contains(damaged, i)
 		known.Postgres = known.Postgres.afterLoss(in)
-		known.Upgraded = known.Upgraded || in.Settings.Format >= kv.PreviousRowFormat
+		known.Upgraded = known.Upgraded || in.Settings.Format >= kv.FencingFormat
 		present[topology.Map.ID(i)] = known
 	}
 	p.shards = present

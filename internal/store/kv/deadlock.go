@@ -98,7 +98,7 @@ func ReadPast(ctx context.Context, s Store, key Key) (Record, error) {
 // EndWait deletes the note that the transaction of r waits for its key, once r has waited so long and has its answer.
 // Otherwise the wait could later seem to close a cycle. A transaction that now has a record's lock cannot be waiting for it.
 func (r *Request) EndWait(ctx context.Context, s Store, waited time.Duration) {
-	if r.Txn().ID != 0 && waited >= WoundAfter && r.Step.Kind != StepLock && MayDefer(s) {
+	if r.Txn().ID != 0 && waited >= WoundAfter && r.Step.Kind != StepLock {
 		_ = Ask(ctx, s, []Lock{{Txn: r.Txn(), Key: r.Key, Served: true}}) // The note ends with its transaction anyway.
 	}
 }

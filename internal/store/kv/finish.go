@@ -236,7 +236,7 @@ func ShareAShard(s Store, writes []Rider) bool {
 }
 
 // ApplyAtOnce makes the deferred writes of a transaction that has not begun, if one shard can make them all without
-// waiting, and reports whether it did. They need no locks and no decision then, and may depend on revisions.
+// waiting, and reports whether it did. They need no locks and no decision then, and may depend on revisions once the store has RefinedFormat.
 func ApplyAtOnce(ctx context.Context, s Store, by Writer, deferred []Rider) (applied bool, _ error) {
 	_, applied, err := won(s.Step(ctx, by.write(deferred[0].Key), Step{Kind: StepApply, Riders: deferred}))
 	return applied, err

@@ -17,7 +17,7 @@ import (
 //
 // The shard keeps the line. A client only writes commands to the line's CommandKey, which never has a record: the shard carries them
 // out as the write takes effect. A transaction locks that key like any other, so commands are carried out in the order of their commits.
-// Whoever deletes the head thereby queues the next task, so the builds and commands of v0.8.0 keep the order without knowing of it.
+// Whoever deletes the head thereby queues the next task, so the builds and commands of earlier releases keep the order without knowing of it.
 
 // The limits on what one transaction asks of one line.
 const (
@@ -200,10 +200,10 @@ func (l Line) Read(ctx context.Context, s Store) (state LineState, _ error) {
 	return state, err
 }
 
-// RequireFormat must precede a write of commands, which a shard of v0.8.0 would store as a record. Lines came with
+// RequireFormat must precede a write of commands, which a shard of v0.9.0 would store as a record. Lines came with
 // the format of QueueStamps. Every move that begins afterwards is between shards of that format.
 func (l Line) RequireFormat(ctx context.Context, s Store) error {
-	if MayDefer(s) {
+	if HasFormat(s, QueueStampFormat) {
 		return nil
 	}
 	slots := []int{l.Slot()}

@@ -166,8 +166,8 @@ func (o *operation) send(p *path) (answer Answer, err error) {
 	// A write in doubt keeps its ticket, and so would hold up the client's later writes.
 	o.Waits = o.blocked && o.Try == 0 && o.pauseWhileBlocked() == 0
 	o.Instant, o.Witnesses = o.client.instantFor(p), p.description.Stopwatch != 0
-	if o.listing != nil && p.description.Format < FinishFormat {
-		o.listing.PassesLocks = false
+	if p.description.Format < RefinedFormat {
+		o.dropRefinements()
 	}
 	sent := time.Now()
 	if first := o.deadline.IsZero(); first && o.ticketed && p.via == 0 && l.relays.offered.Load() {

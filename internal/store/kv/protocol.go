@@ -66,7 +66,7 @@ type Description struct {
 	Instant Instant `cbor:",omitempty"`
 	// Descends, in the reply to OpTestify, means that the rows have every commit in the Testimony.
 	Descends bool `cbor:",omitempty"`
-	// Format, in the reply to OpAwait, is that of the rows. A server of release.Previous gives none.
+	// Format, in the reply to OpAwait, is that of the rows.
 	Format uint64 `cbor:",omitempty"`
 }
 
@@ -80,10 +80,10 @@ type Spaces struct {
 }
 
 // RowFormat is the latest format of a shard's rows. Servers of earlier releases refuse it.
-const RowFormat = 5
+const RowFormat = 6
 
 // PreviousRowFormat is the latest that release.Previous reads.
-const PreviousRowFormat = 4
+const PreviousRowFormat = 5
 
 // DatedFormat is the first in which writes have instants.
 const DatedFormat = 3

@@ -78,7 +78,7 @@ func ParseQueuePage(encoded []byte) (page QueuePage, _ error) {
 }
 
 // QueueStampFormat is the first in which a shard keeps QueueStamps.
-const QueueStampFormat = 5
+const QueueStampFormat = 6
 
 // QueueStampNames are few, and spaces share them, so that a shard reads all stamps without a scan.
 var QueueStampNames = func() (names [128]string) {

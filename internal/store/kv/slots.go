@@ -11,14 +11,11 @@ import (
 
 // Slot returns the slot of the records with the given name, in every space.
 // It is part of the stored format.
-func Slot(name string) int { return int(Hash(name) >> 16) }
-
-// Hash returns a number whose upper half is the name's Slot.
-func Hash(name string) uint32 {
+func Slot(name string) int {
 	// The multiplication breaks up the CRC's linearity, which would otherwise
 	// crowd names that differ in a few digits.
 	unchanged := unsafe.Slice(unsafe.StringData(name), len(name)) // A copy would be on the heap.
-	return crc32.ChecksumIEEE(unchanged) * 0x9e3779b1
+	return int(crc32.ChecksumIEEE(unchanged) * 0x9e3779b1 >> 16)
 }
 
 // A Run is the slots from the end of the run before it up to To. Giver is the shard that owned them in the last layout.

@@ -200,5 +200,8 @@ func (s *Store) Tend(ctx context.Context, chore kv.Chore) (kv.Page, error) {
 // MayDefer implements kv.Deferrer.
 func (*Store) MayDefer() bool { return true }
 
+// HasFormat implements kv.Formatted.
+func (*Store) HasFormat(format uint64) bool { return format <= kv.RowFormat }
+
 // Map implements kv.Store.
 func (s *Store) Map() *kv.Map { return nil }

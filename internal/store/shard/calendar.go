@@ -29,7 +29,7 @@ type calendar struct {
 type lag struct{ behind, lead time.Duration }
 
 // lagFormat is the first in which a calendar keeps its recent lag.
-const lagFormat = 5
+const lagFormat = 6
 
 // SetWallClock gives the batch the time of day, or 0 if that is not known.
 func (b *Batch) SetWallClock(wall kv.Instant) {

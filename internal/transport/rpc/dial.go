@@ -192,7 +192,7 @@ func (d *Dialer) greet(s *socket, target Target, offer []byte) (_ *frameReader, 
 	case h.op != statusOK:
 		return nil, nil, &Error{Text: string(payload), status: statusFailed}
 	}
-	if s.release = release.Number(h.number); s.release < release.Previous {
+	if s.release = release.Number(h.number); s.release < oldestRelease(target.Role == pki.Process) {
 		return nil, nil, release.MemberError{Name: "the server", Runs: s.release}
 	}
 	return frames, payload, s.SetDeadline(time.Time{})

@@ -47,11 +47,11 @@ const (
 	flagWaiting
 	// flagNarrow marks a stream that should hold little memory; see narrowWindow.
 	flagNarrow
-	// flagDeclinable marks a kindCall as Coalescing.Declinable says. Members of v0.8.0 never send it, and ignore it.
+	// flagDeclinable marks a kindCall as Coalescing.Declinable says. Earlier releases never send it, and ignore it.
 	flagDeclinable = flagWaiting
 )
 
-// A reply has the server's cores.Pressure in place of the last three of those flags. Members of v0.8.0 send 0, and ignore it.
+// A reply has the server's cores.Pressure in place of the last three of those flags. Earlier releases send 0, and ignore it.
 const pressureShift, pressureMask = 1, 7
 
 type header struct {

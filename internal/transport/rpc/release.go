@@ -21,3 +21,11 @@ func (d *Dialer) AskRelease(ctx context.Context, address string, target Target) 
 	defer conn.Close()
 	return conn.Release(), nil
 }
+
+// oldestRelease returns the first that a peer may run.
+func oldestRelease(isProcess bool) release.Number {
+	if isProcess {
+		return release.OldestBuild
+	}
+	return release.Previous
+}

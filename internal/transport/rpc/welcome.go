@@ -32,7 +32,7 @@ func (s *Server) welcome(ctx context.Context, sock *socket) (Peer, *frameReader,
 	var bound binding
 	if h.kind != kindHello || decoding.Unmarshal(payload, &asked) != nil {
 		err = errors.New("the first frame is not a greeting")
-	} else if asked.Release < release.Previous {
+	} else if asked.Release < oldestRelease(peer.Role == pki.Process || s.Patient) { // A process reaches its own node by a socket pair.
 		err = release.MemberError{Name: cmp.Or(peer.Name, "the caller"), Runs: asked.Release}
 	} else {
 		bound, err = s.admit(ctx, peer, asked)

@@ -203,3 +203,16 @@ func TestAServerAnswersOnlyToItsOwnName(t *testing.T) {
 		}
 	}
 }
+
+func TestAProcessMayBeOlderThanAMember(t *testing.T) {
+	for runs, refused := range map[release.Number]bool{release.OldestBuild - 1: true, release.OldestBuild: false} {
+		server := newScript(strings.NewReader(string(frames(header{kind: kindReply, number: int64(runs)}))))
+		conn, err := new(Dialer).Connect(t.Context(), server, Target{Role: pki.Process, Service: "test"})
+		if err == nil {
+			conn.Close()
+		}
+		if errors.Is(err, release.ErrRetired) != refused {
+			t.Errorf("to a process of %s, the client said %v", runs, err)
+		}
+	}
+}
