@@ -5,10 +5,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/client"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 // saturatedUntil is a gateway that refuses everything at once, until a time.
@@ -28,7 +28,7 @@ func (s *saturatedUntil) RoundTrip(*http.Request) (*http.Response, error) {
 }
 
 func TestRetriesToASaturatedGatewayHaveABudget(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const requests = 2000
 		gateway := &saturatedUntil{until: time.Now().Add(30 * time.Second)}
 		c := &http.Client{Transport: &client.Transport{Base: gateway}}

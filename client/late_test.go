@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/client"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 // breakingGateway leaves its second request unanswered, and closes that connection after a while.
@@ -53,7 +54,7 @@ func TestGosTransportResendsNoKeyAfterThePatience(t *testing.T) {
 		{170 * time.Second, "order", 1, client.ErrUnknown},
 		{170 * time.Second, "", 1, client.ErrUnknown},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			g := &breakingGateway{after: c.after}
 			base := &http.Transport{DialContext: g.dial}
 			defer base.CloseIdleConnections()
@@ -78,7 +79,7 @@ func TestGosTransportResendsNoKeyAfterThePatience(t *testing.T) {
 
 func TestARetryWhoseConnectionComesAfterThePatienceIsNotSent(t *testing.T) {
 	for wait, want := range map[time.Duration]error{30 * time.Second: nil, 7 * time.Hour: client.ErrUnknown} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			g, dials := new(breakingGateway), 0
 			g.requests.Store(1) // The first request is then the one that is left unanswered.
 			base := &http.Transport{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {

@@ -11,11 +11,11 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/client"
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func TestAnotherRequestsOutcomeIsNotThisOnes(t *testing.T) {
@@ -81,7 +81,7 @@ func (p pausing) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func TestARequestMayHaveRunIfItsClientTimesOutInAPause(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := &http.Client{Transport: &client.Transport{Base: pausing{}}, Timeout: time.Second}
 		_, err := c.Post("http://gateway.example/book", "", strings.NewReader("x")) //nolint:bodyclose // there is no response
 		if _, ours := errors.AsType[*client.Error](err); err == nil || ours || !client.MayHaveRun(err) {

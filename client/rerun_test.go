@@ -6,11 +6,11 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/client"
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func (r *rig) postWith(path, key, token string) error {
@@ -75,7 +75,7 @@ func (end runningUntil) RoundTrip(*http.Request) (*http.Response, error) {
 }
 
 func TestByDefaultALongRequestIsWaitedFor(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		for patience, want := range map[time.Duration]error{0: nil, time.Minute: client.ErrUnknown} {
 			transport := &client.Transport{Base: runningUntil(time.Now().Add(10 * time.Minute)), Patience: patience}
 			r := rig{url: "http://gateway.test", client: &http.Client{Transport: transport}}
@@ -103,7 +103,7 @@ func (p cuttingProxy) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func TestAFirstAttemptThatIsCutAfterAMinuteIsRetried(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		for _, c := range []struct {
 			timeout, patience time.Duration
 			want              error

@@ -5,10 +5,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/client"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 // shedding is a gateway that serves all bookings, and only a search in each interval.
@@ -36,7 +36,7 @@ func (s *shedding) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func TestRequestsThatWouldBeRefusedAreHeldBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		gateway := &shedding{interval: 20 * time.Millisecond}
 		transport := &client.Transport{Base: gateway, Patience: time.Millisecond}
 		answered := func(path, credential string) bool {

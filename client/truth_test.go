@@ -11,11 +11,11 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/client"
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 // serving starts a server that gives each request to the next handler, and all later ones to the last.
@@ -144,7 +144,7 @@ func (silence) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func TestAClientsTimeoutIsUnknown(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := &http.Client{Transport: &client.Transport{Base: silence{}}, Timeout: time.Second}
 		_, err := c.Post("http://gateway.example/book", "", strings.NewReader("x")) //nolint:bodyclose // there is no response
 		if failure, ok := errors.AsType[*client.Error](err); !ok || failure.Key == "" || !errors.Is(err, client.ErrUnknown) {

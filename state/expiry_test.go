@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/schema"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/state"
 	"github.com/placewell/placewell/state/statetest"
 )
@@ -35,8 +35,7 @@ func wantKept[T any](t *testing.T, v *statetest.Version, table *state.Table[T], 
 }
 
 func TestARecordExpiresAfterItsLastWrite(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		table := keptFor(2)
 		v := statetest.NewStore(t).Deploy(table)
 		must.Pass(t, errors.Join(table.Put(v.Context(), "a", 1), table.Put(v.Context(), "b", 1)))
@@ -51,8 +50,7 @@ func TestARecordExpiresAfterItsLastWrite(t *testing.T) {
 }
 
 func TestARefusedInsertDoesNotRenewItsRecord(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		table := statetest.NewTable[int]("kept", state.KeepFor(time.Hour))
 		v := statetest.NewStore(t).Deploy(table)
 		must.Pass(t, table.Insert(v.Context(), "a", 1))
@@ -66,8 +64,7 @@ func TestARefusedInsertDoesNotRenewItsRecord(t *testing.T) {
 }
 
 func TestOnlyTheOperatorShortensAnExpiry(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		store, forever, short, long := statetest.NewStore(t), statetest.NewTable[int]("kept"), keptFor(1), keptFor(3)
 		must.Pass(t, forever.Put(store.Deploy(forever).Context(), "a", 1))
 		time.Sleep(2 * week)
@@ -98,8 +95,7 @@ func TestOnlyTheOperatorShortensAnExpiry(t *testing.T) {
 }
 
 func TestASweepDoesNotPutOffAnExpiry(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		store, old := statetest.NewStore(t), keptFor(2)
 		must.Pass(t, old.Put(store.Deploy(old).Context(), "a", 1))
 		time.Sleep(week)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/placewell/placewell"
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/state"
 	"github.com/placewell/placewell/state/statetest"
 )
@@ -187,11 +188,10 @@ func listAll[G, T any](ctx context.Context, index *state.Index[G, T], group G, l
 }
 
 func TestAnIndexAgreesWithItsTableOrRefusesThroughAnyHistory(t *testing.T) {
-	t.Parallel()
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				m := &cargoModel{t: t, random: rand.New(rand.NewPCG(seed, 0)), store: statetest.NewStore(t), records: map[string]cargo{}, complete: map[int]bool{}}
 				m.deploy()
 				for range 200 {

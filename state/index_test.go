@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/state"
 	"github.com/placewell/placewell/state/statetest"
 )
@@ -84,9 +85,8 @@ func TestALongGroupIsListedFromAnyPlace(t *testing.T) {
 }
 
 func TestAReadWaitsForAnOpenTransactionAndSeesItWhole(t *testing.T) {
-	t.Parallel()
 	for result, want := range map[error]string{nil: "[{moved {[0 0] 3 []}} {new {[0 0] 2 []}}]", errors.New("undone"): "[{gone {[0 0] 0 []}} {moved {[0 0] 0 []}}]"} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			tickets, queues := newTickets()
 			ctx := statetest.NewStore(t).Deploy(tickets).Context()
 			must.Pass(t, errors.Join(tickets.Put(ctx, "gone", ticket{}), tickets.Put(ctx, "moved", ticket{})))

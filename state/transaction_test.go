@@ -5,10 +5,10 @@ import (
 	"errors"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/state"
 	"github.com/placewell/placewell/state/statetest"
 )
@@ -69,8 +69,7 @@ func TestACounterOutsideATransactionStaysWithinItsBounds(t *testing.T) {
 }
 
 func TestAPutOfTheSameValueRenewsItsRecordInATransactionAsOutside(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		table := keptFor(2)
 		v := statetest.NewStore(t).Deploy(table)
 		for range 2 {

@@ -3,15 +3,15 @@ package main
 import (
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func TestProgressPrintsTheReasonThatLasts(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var out strings.Builder
 		must.Pass(t, follow(t.Context(), &out, false, func(progress func(admin.Rollout)) (admin.Rollout, error) {
 			for _, reason := range []string{"planning", "overtaken", "no machine has joined"} {

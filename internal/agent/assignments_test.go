@@ -4,18 +4,17 @@ import (
 	"context"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/store/memory"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/state"
 )
 
 func TestACheckThatIsAlwaysRefusedFails(t *testing.T) {
-	t.Parallel()
 	for _, c := range []struct {
 		check  func(context.Context) error
 		within time.Duration
@@ -26,7 +25,7 @@ func TestACheckThatIsAlwaysRefusedFails(t *testing.T) {
 		{func(ctx context.Context) error { return state.Atomically(ctx, write) }, time.Second, "may not write"},
 		{func(context.Context) error { return outcome.Refused("for good") }, time.Minute, "for good"},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			p := start(t, memory.New(), module(inner, write, placewell.Check(func(_ *empty, ctx context.Context) error { return c.check(ctx) })))
 			p.run(control.VersionOrders{Stage: control.Starting, Check: true}, 0)
 			time.Sleep(c.within)

@@ -11,11 +11,12 @@ import (
 	"github.com/placewell/placewell"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/store/memory"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 func TestACloseWhoseCalleeHasClosedIsToldWhatToDo(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		called := make(chan error, 2)
 		open := func(ctx context.Context) (closeFunc, error) {
 			return func() {
@@ -36,7 +37,7 @@ func TestACloseWhoseCalleeHasClosedIsToldWhatToDo(t *testing.T) {
 }
 
 func TestACloseCanCallAModuleThatClosesWithIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		called := make(chan error, 1)
 		open := func(ctx context.Context) (closeFunc, error) { return func() { called <- call(ctx) }, nil }
 		p := start(t, memory.New(), module(inner, write), placewell.Define("flusher", open))
@@ -93,7 +94,7 @@ func stopHung(t *testing.T, work placewell.Option, begin func(*process)) {
 }
 
 func TestAModuleClosesThoughOneOfItsCallsHangs(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		hang := placewell.Method[int, int]("buffer.Hang")
 		stopHung(t, placewell.Bind(hang, func(b *hungBuffer, _ context.Context, _ int) (int, error) { return 0, b.hang() }), func(p *process) {
 			ctx, cancel := context.WithTimeout(p.ctx, time.Second)
@@ -106,14 +107,14 @@ func TestAModuleClosesThoughOneOfItsCallsHangs(t *testing.T) {
 }
 
 func TestAModuleClosesThoughItsBackgroundWorkHangs(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		stopHung(t, placewell.Background(func(b *hungBuffer, _ context.Context) error { return b.hang() }), func(*process) {})
 	})
 }
 
 // What such a call has added to a buffer may have come too late for Close.
 func TestACallThatReturnsDuringItsModulesCloseIsUnknown(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		add, closing, called := placewell.Method[int, int]("buffer.Add"), make(chan struct{}), make(chan error, 1)
 		open := func(context.Context) (closeFunc, error) {
 			return func() {

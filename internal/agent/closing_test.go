@@ -11,6 +11,7 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/store/memory"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 // startLeaving starts a process whose one module has answered a call, and has left a goroutine behind.
@@ -38,9 +39,8 @@ var waysToClose = map[string]func(*process){
 }
 
 func TestNoWayOfClosingAModuleHalvesItsDetachedWork(t *testing.T) {
-	t.Parallel()
 	for name, closeIt := range waysToClose {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			halved := make(chan bool, 1)
 			closeIt(startLeaving(t, func(ctx context.Context, c *closer) {
 				first := write(ctx)
@@ -55,9 +55,8 @@ func TestNoWayOfClosingAModuleHalvesItsDetachedWork(t *testing.T) {
 }
 
 func TestDetachedWorkDoesNotBeginInAClosedModule(t *testing.T) {
-	t.Parallel()
 	for name, closeIt := range waysToClose {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			first := make(chan error, 1)
 			closeIt(startLeaving(t, func(ctx context.Context, _ *closer) {
 				time.Sleep(5 * time.Second)
@@ -87,8 +86,7 @@ func TestAnOnlyReplicaThatHasMovedWritesNoMore(t *testing.T) {
 }
 
 func TestAStoppingProcessYieldsItsOnlyReplicaBesideAnotherModulesRequest(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		only := new(closer)
 		slow := func(*closer, context.Context, []byte) (int, error) { time.Sleep(time.Minute); return 0, nil }
 		p := start(t, memory.New(), module(outer, func(context.Context) error { time.Sleep(time.Hour); return nil }),

@@ -5,16 +5,15 @@ import (
 	"runtime/pprof"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/agent/goroutine"
 	"github.com/placewell/placewell/internal/base/lifetime"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func TestAServingProcessBoundsItsListWithoutACensus(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		// No goroutine has these serials, so a census would forget them all.
 		const parent, early, first goroutine.Serial = 1 << 40, 1<<40 + 1, 1<<40 + 2
 		var d detachedWork

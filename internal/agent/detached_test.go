@@ -12,6 +12,7 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/store/memory"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 var settling = control.VersionOrders{Stage: control.Draining, Settle: true}
@@ -52,7 +53,6 @@ func (e endingElsewhere) Done() <-chan struct{} { return e.ends.Done() }
 func (e endingElsewhere) Err() error            { return e.ends.Err() }
 
 func TestADrainWaitsForAGoroutineThatIsBetweenTwoSteps(t *testing.T) {
-	t.Parallel()
 	for name, step := range map[string]func(context.Context) error{
 		"call":  call,
 		"write": write,
@@ -72,7 +72,7 @@ func TestADrainWaitsForAGoroutineThatIsBetweenTwoSteps(t *testing.T) {
 			return call(ctx)
 		},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			steps := make(chan error, 2)
 			p := startDetaching(t, func(request context.Context) {
 				detached := context.WithValue(context.WithoutCancel(request), requestKey{}, request)
@@ -95,8 +95,7 @@ func TestADrainWaitsForAGoroutineThatIsBetweenTwoSteps(t *testing.T) {
 }
 
 func TestAGoroutineThatBeginsAfterTheDrainIsRefusedItsFirstStep(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var detached context.Context
 		p := startDetaching(t, func(request context.Context) { detached = context.WithoutCancel(request) })
 		begin := func(step func(context.Context) error) error {
@@ -117,8 +116,7 @@ func TestAGoroutineThatBeginsAfterTheDrainIsRefusedItsFirstStep(t *testing.T) {
 }
 
 func TestADrainDoesNotWaitForAWorkerWhoseContextsEndWithTheirRequests(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		p := startDetaching(t, func(request context.Context) {
 			ctx, cancel := context.WithTimeout(placewell.WithMetadata(request, "a", "b"), time.Second)
 			defer cancel()
@@ -137,8 +135,7 @@ func TestADrainDoesNotWaitForAWorkerWhoseContextsEndWithTheirRequests(t *testing
 }
 
 func TestAnEndlessGoroutineHoldsUpADrainOnlySoLong(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		wrote := make(chan error)
 		p := startDetaching(t, func(request context.Context) {
 			go func() {

@@ -5,8 +5,9 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func TestStreamsEndOverATimeThatGrowsWithTheirNumber(t *testing.T) {
@@ -14,7 +15,7 @@ func TestStreamsEndOverATimeThatGrowsWithTheirNumber(t *testing.T) {
 		within        time.Duration
 		mostInASecond int
 	}{3: {30 * time.Millisecond, 3}, 3000: {30 * time.Second, 200}, 9000: {longestFarewell, 350}} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			e, began := newVersionState(t.Context(), 1), time.Now()
 			ends := make([]time.Duration, streams)
 			var group sync.WaitGroup

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell"
@@ -14,6 +13,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/store/memory"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func TestAJobThatHangsIsNoticed(t *testing.T) {
@@ -50,8 +50,7 @@ func TestAJobThatHangsIsNoticed(t *testing.T) {
 }
 
 func TestAJobThatMissesItsHeartbeatIsStartedAgain(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var count atomic.Int32
 		runs := make(chan context.Context, 2)
 		p := start(t, memory.New(), module(inner, write, placewell.Job("hangs", func(_ *empty, ctx context.Context) error {

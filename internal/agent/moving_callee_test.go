@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell"
@@ -14,6 +13,7 @@ import (
 	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/memory"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/internal/transport/rpc"
 	"github.com/placewell/placewell/state"
@@ -35,8 +35,7 @@ func (p *arrivingPeer) Do(ctx context.Context, _ route.Target, send func(rpc.Coa
 }
 
 func TestATransactionOutlastsTheMoveOfAModuleThatItCalls(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		store, modules := memory.New(), []placewell.Module{module(inner, write, placewell.MaxReplicas(1))}
 		callee, server := start(t, store, modules...), new(rpc.Server)
 		callee.run(stage(control.Alone), 0)

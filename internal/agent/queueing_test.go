@@ -6,7 +6,6 @@ import (
 	"net"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
@@ -15,6 +14,7 @@ import (
 	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/memory"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -141,7 +141,7 @@ func TestOnlyALongWaitForAStoreThatAnswersIsAQueue(t *testing.T) {
 		{delayedStore{delay: time.Second, err: outcome.Refused("the shard is down")}, 0},
 	} {
 		for name, operation := range operations {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				c.store.Store = memory.New()
 				p := start(t, c.store, module(inner, write))
 				p.run(stage(control.Alone), 0)

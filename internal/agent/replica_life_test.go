@@ -15,6 +15,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/store/memory"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/state"
 )
@@ -24,7 +25,7 @@ type closeFunc func()
 func (f closeFunc) Close() { f() }
 
 func TestTheContextOfOpenCanWriteUntilCloseReturns(t *testing.T) {
-	synctest.Test(t, testContextOfOpen)
+	bubble.Test(t, testContextOfOpen)
 }
 
 func testContextOfOpen(t *testing.T) {
@@ -67,7 +68,7 @@ func testContextOfOpen(t *testing.T) {
 }
 
 func TestARefusedContextOfOpenIsFailingBackgroundWork(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		opened := make(chan context.Context, 1)
 		p := start(t, memory.New(), placewell.Define("flusher", func(ctx context.Context) (closeFunc, error) {
 			opened <- ctx
@@ -85,7 +86,7 @@ func TestARefusedContextOfOpenIsFailingBackgroundWork(t *testing.T) {
 }
 
 func TestAWorkerThatStopsOnlyAtAnErrorDoesNotHoldUpClose(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		took := make(chan time.Duration, 1)
 		p := start(t, memory.New(), placewell.Define("poller", func(ctx context.Context) (closeFunc, error) {
 			var worker sync.WaitGroup

@@ -3,18 +3,17 @@ package agent
 import (
 	"errors"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/store/queue"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func TestOnlyFirstAttemptsThatFailInARowAreReported(t *testing.T) {
-	t.Parallel()
 	// An f is a first attempt that fails, an r a retry that fails, an s a success, and a space a second.
 	for script, want := range map[string]uint64{"f f f f f": 3, "ffffffff": 1, "f f s f f s f f": 0, "f r r r r r f": 0} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			f := taskFailures{board: new(notice.Board), subject: notice.Subject{Kind: notice.TaskFailing}}
 			for _, step := range script {
 				switch step {

@@ -3,18 +3,17 @@ package agent_test
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell"
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/store/memory"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func TestARollbackRunsTasksBesideTheAttemptsThatItAdopts(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		started, finish := make(chan uint64, 3), make(chan struct{})
 		defer close(finish)
 		run := func(_ *empty, ctx context.Context, _ int) error {

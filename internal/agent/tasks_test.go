@@ -3,7 +3,6 @@ package agent_test
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell"
@@ -11,6 +10,7 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/store/memory"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 var chore = placewell.Task[int]("chores.Do")
@@ -42,7 +42,7 @@ func TestAnAttemptIsAwaitedLikeARequest(t *testing.T) {
 }
 
 func TestAHungAttemptIsNotAwaitedForAnotherKindsTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		started, finish := make(chan struct{}), make(chan struct{})
 		defer close(finish)
 		hang := func(*struct{}, context.Context, int) error {

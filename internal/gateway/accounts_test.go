@@ -6,12 +6,12 @@ import (
 	"net/http/httptest"
 	"strconv"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 // takeAccounts adds up the next report's accounts.
@@ -28,7 +28,7 @@ func (r *rig) takeAccounts() (ended control.Tally, waiting uint64, oldest time.D
 }
 
 func TestEveryRequestHasOneFate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, func(w http.ResponseWriter, r *http.Request) {
 			status, err := strconv.Atoi(r.URL.Query().Get("status"))
 			if err != nil {

@@ -9,10 +9,11 @@ import (
 
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func TestACutHoldsThenSwitchesThenDrains(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, napping)
 		r.add(2, napping)
 		early, late := r.now().Add(time.Second), r.now().Add(time.Second+5*time.Millisecond)
@@ -47,7 +48,7 @@ func TestACutHoldsThenSwitchesThenDrains(t *testing.T) {
 }
 
 func TestAnIdleGatewayReportsItsDrain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, napping)
 		cut := r.now().Add(time.Second)
 		r.SetRights(lease.Rights{
@@ -64,7 +65,7 @@ func TestAnIdleGatewayReportsItsDrain(t *testing.T) {
 }
 
 func TestNothingIsAnsweredWithoutALease(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, napping)
 		r.expect(r.post(HealthPath, ""), 200, "done")
 		r.SetRights(lease.Rights{Until: r.now().Add(time.Second), Newer: lease.Window{Version: 1, Until: r.now().Add(time.Second / 2)}})
@@ -85,7 +86,7 @@ func TestNothingIsAnsweredWithoutALease(t *testing.T) {
 }
 
 func TestRightsMayComeBeforeTheRelease(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, napping)
 		r.SetRights(lease.Rights{Until: forever, Newer: lease.Window{Version: 2, Until: forever}})
 		r.expect(r.post("/app/0s/", ""), 503, "refused")
@@ -97,7 +98,7 @@ func TestRightsMayComeBeforeTheRelease(t *testing.T) {
 }
 
 func TestRequestsPastTheLimitAreRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, napping)
 		r.config.MaxRequests = 2
 		admitted := []<-chan *httptest.ResponseRecorder{r.start("/app/1s/"), r.start("/app/1s/")}
@@ -111,7 +112,7 @@ func TestRequestsPastTheLimitAreRefused(t *testing.T) {
 }
 
 func TestProfilesCountEachRequestOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, napping)
 		r.post("/app/1s/", "")
 		r.refusals.Store(3)
@@ -150,7 +151,7 @@ func TestKeyedRoutesNameTheirKey(t *testing.T) {
 }
 
 func TestARequestIsNotHeldForACutThatNeverComes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, echo)
 		r.SetRights(lease.Rights{Until: forever, Newer: lease.Window{Version: 1, Until: r.now()}})
 		began := time.Now()

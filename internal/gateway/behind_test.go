@@ -4,16 +4,16 @@ import (
 	"context"
 	"net/http"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/route"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 func TestAGatewayThatIsBehindAtACutHoldsItsRequests(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, echo)
 		r.SetRights(lease.Rights{Until: forever, Newer: lease.Window{Version: 2, Until: forever}})
 		held := r.start("/only")
@@ -34,7 +34,7 @@ func (r awaitingRouter) Do(ctx context.Context, target route.Target, send func(r
 }
 
 func TestAWaitForAReplicaIsNotTakenForAQueue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, echo)
 		r.versions[1].router = awaitingRouter{r.versions[1].router}
 		r.expect(r.post("/only", ""), http.StatusOK, "done")

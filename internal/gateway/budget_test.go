@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 // On a real machine each request starts with cold caches, so its cost goes by such counts as these,
@@ -38,7 +39,7 @@ func TestARequestKeepsToItsBudget(t *testing.T) {
 		keyed += 3 // for the key's binding
 	}
 	for field, allocations := range map[string]int64{"X-Request-Id": 0, keyHeader: keyed} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			r := newRig(t, func(w http.ResponseWriter, _ *http.Request) {
 				w.Header().Set("Content-Type", "application/json")
 				_, _ = io.WriteString(w, `{"booked":true}`)

@@ -4,10 +4,10 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/cluster/lease"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/transport/relay"
 )
 
@@ -21,7 +21,7 @@ func TestCausesAreToldOnlyIfTheProgramAsks(t *testing.T) {
 		},
 		"deadline exceeded": func(http.ResponseWriter, *http.Request) { time.Sleep(routeTimeout + time.Second) },
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			r := newRig(t, handler)
 			expect := func(key string, told bool) {
 				for _, attempt := range []string{"first", "replay"} {

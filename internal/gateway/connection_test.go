@@ -16,6 +16,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/gateway/ledger"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 // firstResponse sends a request's head over HTTP/1.1, and reads one response's, interim or not.
@@ -135,7 +136,7 @@ func TestUploadsOverHTTP2CountAgainstTheirRoute(t *testing.T) {
 }
 
 func TestAStreamOfMessagesCountsOnlyWhileItsHandlerLags(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		lag := make(chan struct{})
 		r := newRig(t, func(_ http.ResponseWriter, r *http.Request) {
 			_, _ = r.Body.Read(make([]byte, 1))

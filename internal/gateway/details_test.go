@@ -8,17 +8,17 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 // saturateAKey sends one key twice as often as its owner can serve it, among requests for others.
 // It returns an error if the owner's queue is long after 30 s, or another key is refused.
 func saturateAKey(t *testing.T, request func(key string, id int) (body, header string), changes ...func(*http.Request)) (wrong error) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const work, every, hotParts = 100 * time.Millisecond, 10 * time.Millisecond, 5
 		var mu sync.Mutex
 		var busyUntil time.Time

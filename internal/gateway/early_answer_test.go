@@ -7,16 +7,16 @@ import (
 	"net"
 	"net/http"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 // A browser sends its request again if the upload breaks, unless the answer is an error.
 func TestASuccessLetsItsUploadEnd(t *testing.T) {
 	for status, whole := range map[int]bool{http.StatusOK: true, http.StatusForbidden: false} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			r := newRig(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) })
 			near, far := net.Pipe()
 			r.serveLane(far)

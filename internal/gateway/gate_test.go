@@ -12,6 +12,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/cores"
 	"github.com/placewell/placewell/internal/cluster/lease"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
@@ -51,7 +52,7 @@ func TestLateHandshakesRefuseRequestsAndThrottleConnections(t *testing.T) {
 		"a busy machine that keeps up": {time.Millisecond, 0, nil, false, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				r := newRig(t, echo)
 				var throttled atomic.Bool
 				r.config.Throttle, r.config.Proxies = storeThrottling(&throttled), c.proxies
@@ -85,7 +86,7 @@ func TestLateHandshakesRefuseRequestsAndThrottleConnections(t *testing.T) {
 // Their packets would otherwise keep the node from ever hearing of a lease.
 func TestAGatewayWithoutALeaseSlowsClientsThatSaturateIt(t *testing.T) {
 	for _, saturated := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			r := newRig(t, napping)
 			r.SetRights(lease.Rights{})
 			r.setIdle(0)
@@ -122,7 +123,7 @@ func TestABurstIsNoOverload(t *testing.T) {
 
 // serveABurst wants every request served promptly, and every connection accepted. Handshakes are that late for span.
 func serveABurst(t *testing.T, span, late time.Duration, idle uint64) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, func(http.ResponseWriter, *http.Request) { time.Sleep(100 * time.Millisecond) })
 		r.config.Throttle = func(ignored float64) {
 			if ignored > 0 {
@@ -171,7 +172,7 @@ func TestManyClientsThatConnectAtOnceByTLSAreNotRefused(t *testing.T) {
 // refusedOfNewClients sends a busy gateway a level load for 3 s. In the last second, each request is from a new client.
 func refusedOfNewClients(t *testing.T, late func() time.Duration) int32 {
 	var refused atomic.Int32
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, func(http.ResponseWriter, *http.Request) { time.Sleep(50 * time.Millisecond) })
 		r.setIdle(0)
 		var clients sync.WaitGroup
@@ -192,7 +193,7 @@ func refusedOfNewClients(t *testing.T, late func() time.Duration) int32 {
 }
 
 func TestASlowNetworkAfterAFloodKeepsNobodyFromAnIdleMachine(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, echo)
 		var throttled atomic.Bool
 		var idleEach, idle, all atomic.Uint64

@@ -7,10 +7,11 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func TestAnAdoptedRequestHoldsOnlyTheVersionThatHasItsProcesses(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, napping)
 		slow := r.start("/app/2s/")
 		synctest.Wait()

@@ -18,6 +18,7 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/gateway/express"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 // oneConn is a listener that is closed after its first connection.
@@ -70,7 +71,7 @@ func (c laneClient) receive() (header http.Header, body string, closes bool) {
 }
 
 func TestNoRequestSeesAnothersThroughReusedMemory(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, func(w http.ResponseWriter, r *http.Request) {
 			w.Header()["X-Back"] = r.Header["X-Mine"]
 			napping(w, r)
@@ -103,7 +104,7 @@ func TestNoRequestSeesAnothersThroughReusedMemory(t *testing.T) {
 
 func TestAClientThatLeavesTheLaneIsNoticedWithOrWithoutAKey(t *testing.T) {
 	for _, field := range []string{"A: b", keyHeader + ": k"} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			r := newRig(t, napping)
 			c := r.dialLane()
 			c.send("/app/300ms/", "", field)
@@ -117,7 +118,7 @@ func TestAClientThatLeavesTheLaneIsNoticedWithOrWithoutAKey(t *testing.T) {
 }
 
 func TestAWaiterInTheLaneLeavesTheLineWithItsClient(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, napping)
 		r.crowd(10 * time.Second)
 		c, before := r.dialLane(), r.waiting.Load()
@@ -134,7 +135,7 @@ func TestAWaiterInTheLaneLeavesTheLineWithItsClient(t *testing.T) {
 }
 
 func TestALeavingGatewayMakesEachResponseTheLast(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, echo)
 		c := r.dialLane()
 		for _, leaving := range []bool{false, true} {

@@ -3,12 +3,12 @@ package gateway
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -26,7 +26,7 @@ func (r movingRouter) Do(ctx context.Context, target route.Target, send func(rpc
 }
 
 func TestAWaitForAMovingModuleCostsAKeyedTransactionNothing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newAtomicRig(t, booked)
 		for _, e := range r.versions[1].entries {
 			e.Timeout = time.Minute

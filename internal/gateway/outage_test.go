@@ -6,11 +6,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/route"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -31,7 +31,7 @@ func (r absent) Do(ctx context.Context, target route.Target, send func(rpc.Coale
 
 func TestAnEntryModulesOutageIsNoOverload(t *testing.T) {
 	var refused atomic.Int32
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const every, from, until = 25 * time.Millisecond, 20 * time.Second, 40 * time.Second
 		r := newRig(t, func(http.ResponseWriter, *http.Request) { time.Sleep(2 * time.Second) })
 		var down atomic.Bool

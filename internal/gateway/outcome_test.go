@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/outcome"
@@ -15,6 +14,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/transport/relay"
 )
 
@@ -46,7 +46,7 @@ func TestEachOutcomeAndItsReplay(t *testing.T) {
 		"out of time": {func(http.ResponseWriter, *http.Request) { time.Sleep(routeTimeout + time.Second) }, 504, "unknown", nil},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				r := newRig(t, c.handler)
 				r.expect(r.post("/only", "body"), c.status, c.outcome, c.headers...)
 				first := r.post("/only", "body", keyHeader, `a"b`)
@@ -142,7 +142,7 @@ func TestAHostThatChoosesTheRouteCountsEvenIfHostsMayChange(t *testing.T) {
 }
 
 func TestAKeyThroughItsLife(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, napping)
 		retry := func(status int, outcome string, headers ...string) {
 			t.Helper()
@@ -172,7 +172,7 @@ func TestAKeyThroughItsLife(t *testing.T) {
 }
 
 func TestAnAnswerThatIsNotStoredIsNotGiven(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, echo)
 		r.store.swap = func(ctx context.Context, w kv.Write) (kv.Record, bool, error) {
 			if r.runs.Load() > 0 {
@@ -191,7 +191,7 @@ func TestAnAnswerThatIsNotStoredIsNotGiven(t *testing.T) {
 }
 
 func TestAClaimInDoubtIsReleasedWhenTheStoreReturns(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, echo)
 		back := time.Now().Add(20 * time.Second)
 		r.store.swap = func(ctx context.Context, w kv.Write) (kv.Record, bool, error) {

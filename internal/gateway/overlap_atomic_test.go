@@ -5,12 +5,12 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/memory"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/transport/relay"
 )
 
@@ -21,7 +21,7 @@ func newAtomicRig(t *testing.T, handler http.HandlerFunc) *overlapRig {
 func TestAnAtomicRequestRunsOnceWhateverBecomesOfItsPostedWrites(t *testing.T) {
 	for claimFate := range postFates {
 		for commitFate := range postFates {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				r := newAtomicRig(t, booked)
 				r.ofGateway.fate, r.ofProcess.fate = claimFate, commitFate
 				r.mustBook("k", "booked")
@@ -44,7 +44,7 @@ func TestAProcessThatIsCutOffCannotCommitWhatItsGatewayCalledAborted(t *testing.
 	for _, claimFate := range []postFate{postDelivered, postLost, postLate} {
 		for cutAfter := time.Millisecond; cutAfter < 2*commitTime; cutAfter += commitTime {
 			for work := commitTime / 2; work < 6*commitTime; work += commitTime {
-				synctest.Test(t, func(t *testing.T) {
+				bubble.Test(t, func(t *testing.T) {
 					r := newAtomicRig(t, func(w http.ResponseWriter, q *http.Request) {
 						booked(w, q)
 						time.Sleep(work)
@@ -82,7 +82,7 @@ func (s *downForSteps) Step(ctx context.Context, w kv.Write, step kv.Step) (kv.A
 
 func TestAGatewaySaysAbortedOnlyOnceThatIsStored(t *testing.T) {
 	for _, ending := range []relay.Outcome{relay.Done, relay.Aborted} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			shard := &downForSteps{Store: memory.New()}
 			r := newRigWithCallers(t, func(http.ResponseWriter, *http.Request) {
 				if shard.down.Store(true); ending != relay.Done {

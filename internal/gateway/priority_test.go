@@ -7,9 +7,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -17,7 +17,7 @@ import (
 // a module that can do 250. It returns how many of each kind were refused or late, once the crowd is 2 s old.
 func spareFromCrowd(t *testing.T, callerHeader string, declare func(*rig), spared, crowd func(id int) *http.Request) (harmed, shed int32) {
 	var counts [2]atomic.Int32
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const work = 4 * time.Millisecond
 		var mu sync.Mutex
 		var busyUntil time.Time

@@ -16,6 +16,7 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	notices "github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/gateway/express"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func TestRoutesThatTakeAllTheyCanLeaveRoom(t *testing.T) {
@@ -41,7 +42,7 @@ func TestAFullRouteIsRefusedAloneAndNamed(t *testing.T) {
 		"still arriving": func() io.Reader { return readerFunc(func() { time.Sleep(10 * time.Second) }) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				r := newRig(t, napping)
 				r.config.MaxRequests, r.config.Notices = 40, new(notices.Board)
 				for range 100 {
@@ -103,7 +104,7 @@ func (w stalledWriter) Write(p []byte) (int, error) {
 }
 
 func TestUnreadAnswersHoldMemoryButNoTurn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const size, whole = 128 << 10, maxHeldBytes/4/(256<<10) + 1
 		r, resume := newRig(t, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, size)) }), make(chan struct{})
 		defer synctest.Wait()

@@ -3,10 +3,10 @@ package gateway
 import (
 	"net/http"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/gateway/ledger"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func TestAKeyedPutRunsOnceAcrossHosts(t *testing.T) {
@@ -21,7 +21,7 @@ func TestAKeyedPutRunsOnceAcrossHosts(t *testing.T) {
 }
 
 func TestALaterHopIsKeptForItsWholeTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := siteRig(t, func(w http.ResponseWriter, r *http.Request) {
 			if to := map[string]string{"x": "/a/y", "y": "/a/z"}[r.PathValue("name")]; to != "" {
 				http.Redirect(w, r, to, http.StatusTemporaryRedirect)

@@ -12,12 +12,12 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/gateway/ledger"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/testing/need"
 )
 
@@ -163,7 +163,7 @@ func (r *rig) send(method, target, body string, headers ...string) *httptest.Res
 }
 
 func TestOnlyOneFollowerOfARedirectRuns(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := siteRig(t, new(site).ServeHTTP)
 		const first = "/a/x?status=307&to=/a/y"
 		alice, bob := []string{keyHeader, "k", "X-Auth-Token", "alice"}, []string{keyHeader, "k", "X-Auth-Token", "bob"}

@@ -6,9 +6,9 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/transport/relay"
 )
 
@@ -46,7 +46,7 @@ func TestAFailureAfterARedirectInvitesNoNewKey(t *testing.T) {
 }
 
 func TestARedirectIsKeptAsLongAsItsKey(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, redirectThenFail)
 		r.post("/app/first/", "", keyHeader, "k")
 		time.Sleep(time.Hour)

@@ -5,11 +5,11 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/cluster/failure"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/transport/relay"
 )
 
@@ -57,7 +57,7 @@ func TestAnIDHasNoSayInAReplay(t *testing.T) {
 }
 
 func TestTheGatewayRecordsItsPartOfEachFailure(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, func(w http.ResponseWriter, r *http.Request) {
 			switch r.PathValue("name") {
 			case "own":

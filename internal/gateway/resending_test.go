@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func TestOnlyAClientThatResendsIsAcknowledgedBeforeItsRequestRuns(t *testing.T) {
@@ -34,7 +35,7 @@ func TestOnlyAClientThatResendsIsAcknowledgedBeforeItsRequestRuns(t *testing.T) 
 		"Node under another name":       {"", post + strings.ToLower(browser[:4]) + browser[4:] + end, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				r := newRig(t, napping)
 				client := r.dialLane()
 				if c.before != "" {
@@ -67,7 +68,7 @@ func TestOnlyAClientThatResendsIsAcknowledgedBeforeItsRequestRuns(t *testing.T) 
 
 // Behind an nginx that names no client, the connection's end is the only end of such a response.
 func TestAnAcknowledgedStreamEndsItsConnection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		client := newRig(t, converse).dialLane()
 		client.send("/only", "one\n", "User-Agent: Chrome/140", "Origin: null")
 		if all := string(must.Have(io.ReadAll(client))(t)); !strings.HasSuffix(all, "heard one\n\r\n0\r\n\r\n") || !strings.Contains(all, "Connection: close") {
@@ -77,7 +78,7 @@ func TestAnAcknowledgedStreamEndsItsConnection(t *testing.T) {
 }
 
 func TestARouteThatRequiresAKeyRefusesAnUploadUnread(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRigWithCallers(t, echo, "", func(r *rig) { r.program.Routes[0].RequiresKey = true })
 		client := r.beginUpload("POST", "Expect: 100-continue\r\nContent-Length: 1000000\r\n\r\n")
 		response, body := client.response() //nolint:bodyclose // The method closes it.

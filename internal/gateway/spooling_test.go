@@ -16,6 +16,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/gateway/spool"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/transport/header"
 )
 
@@ -48,7 +49,7 @@ func TestOnlyAnIdempotentRequestStartsBeforeItsBodyIsWhole(t *testing.T) {
 	for method, early := range map[string]int32{"POST": 0, "PATCH": 0, "LOCK": 0, "PUT": 1} {
 		for name, parts := range framings {
 			t.Run(method+" with "+name, func(t *testing.T) {
-				synctest.Test(t, func(t *testing.T) {
+				bubble.Test(t, func(t *testing.T) {
 					r := newRig(t, func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, len(must.Get(io.ReadAll(r.Body)))) })
 					c := r.beginUpload(method, parts[0])
 					time.Sleep(routeTimeout - time.Second) // A small body would have had only half of that.
@@ -68,7 +69,7 @@ func TestOnlyAnIdempotentRequestStartsBeforeItsBodyIsWhole(t *testing.T) {
 func TestAnUploadThatNeverEndsRunsNothingAndLeavesNothing(t *testing.T) {
 	for name, parts := range framings {
 		for _, leaves := range []bool{false, true} {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				r := newRig(t, echo)
 				r.spool.Dir, r.spool.MaxFiles = t.TempDir(), 2
 				began, c := time.Now(), r.beginUpload("POST", parts[0])
@@ -95,7 +96,7 @@ func TestAnUploadThatNeverEndsRunsNothingAndLeavesNothing(t *testing.T) {
 }
 
 func TestAnUploadHoldsNoVersionAndRunsOnTheNewest(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, echo)
 		parts := framings["a length"]
 		c := r.beginUpload("POST", parts[0])
@@ -111,7 +112,7 @@ func TestAnUploadHoldsNoVersionAndRunsOnTheNewest(t *testing.T) {
 }
 
 func TestAHandlerHasItsWholeTimeoutAfterAnUploadAndKeepsTheConnection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, func(w http.ResponseWriter, r *http.Request) {
 			must.Get(r.Body.Read(make([]byte, 1)))
 			time.Sleep(routeTimeout - time.Second)
@@ -139,7 +140,7 @@ func TestAnUploadThatCannotRunIsAnsweredBeforeItIsSent(t *testing.T) {
 		"a tiny disk": {func(r *rig) { r.setDisk(1<<20, 1<<20) }, http.StatusRequestEntityTooLarge},
 		"no disk":     {func(r *rig) { r.spool.Dir = "/no/such/directory" }, http.StatusServiceUnavailable},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			r := newRigWithCallers(t, echo, "", c.change)
 			client := r.beginUpload("POST", "Expect: 100-continue\r\nContent-Length: 1000000\r\n\r\n")
 			if response, body := client.response(); response.StatusCode != c.status { //nolint:bodyclose // The method closes it.
@@ -157,7 +158,7 @@ func (r *rig) setDisk(size, free uint64) {
 }
 
 func TestOneCallersUploadsLeaveRoomForAnothers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRigWithCallers(t, napping, "x-tenant")
 		r.spool.MaxFiles = 4
 		body := strings.Repeat("x", largeBody)

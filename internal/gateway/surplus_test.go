@@ -3,8 +3,9 @@ package gateway
 import (
 	"net/http"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func TestOnlyAWaiterThatIsShedFirstIsMarkedAsSurplus(t *testing.T) {
@@ -13,7 +14,7 @@ func TestOnlyAWaiterThatIsShedFirstIsMarkedAsSurplus(t *testing.T) {
 		mark      string
 	}{"an ordinary route": {false, ""}, "a sheddable route": {true, "route"}} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				r := newRigWithCallers(t, napping, "", func(r *rig) {
 					for i := range r.program.Routes {
 						if c.sheddable {

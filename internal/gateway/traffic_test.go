@@ -5,10 +5,12 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func TestARemovedVersionsLastRequestsAreReported(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, func(w http.ResponseWriter, request *http.Request) {
 			w.WriteHeader(http.StatusInternalServerError)
 			napping(w, request)

@@ -8,11 +8,13 @@ import (
 	"testing"
 	"testing/iotest"
 	"testing/synctest"
+
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func TestACallThatIsNotYetReadCountsAgainstItsRoute(t *testing.T) {
 	for size, want := range map[int]int64{0: 0, 100: 100, 9000: 9000, maxInlineBody: maxInlineBody, maxInlineBody + 1: http2Window, http2Window: http2Window} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			begin := make(chan struct{})
 			r := newRig(t, func(w http.ResponseWriter, r *http.Request) {
 				<-begin

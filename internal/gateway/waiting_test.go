@@ -15,6 +15,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/gateway/overload"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 // slowRequests are enough to show a queue, which one is not.
@@ -44,14 +45,14 @@ func (r *rig) crowd(d time.Duration) (waiter <-chan *httptest.ResponseRecorder) 
 }
 
 func TestAWaiterIsServedWhenItsTurnComes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, napping)
 		r.expect(<-r.crowd(time.Second), http.StatusOK, "done")
 	})
 }
 
 func TestAWaiterIsRefusedLateAndClaimsNoKey(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var ran atomic.Int32 // of the requests that wait
 		r := newRig(t, func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.Path == "/app/1ms/" {
@@ -84,7 +85,7 @@ func TestAWaiterIsRefusedLateAndClaimsNoKey(t *testing.T) {
 }
 
 func TestAWaiterHoldsNoVersionAcrossACut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, napping)
 		r.add(2, napping)
 		waiter := r.crowd(time.Second)
@@ -98,7 +99,7 @@ func TestAWaiterHoldsNoVersionAcrossACut(t *testing.T) {
 }
 
 func TestWaitersCannotFillTheGateway(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, napping)
 		r.config.MaxRequests = 40
 		r.crowd(10 * time.Second)
@@ -119,7 +120,7 @@ func TestWaitersCannotFillTheGateway(t *testing.T) {
 
 // A new gateway makes most of a burst wait, and later lets all of those go.
 func TestWaitersCannotStartBeyondTheQuota(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, napping)
 		r.config.MaxRequests = 400
 		for range 500 {
@@ -145,7 +146,7 @@ func TestWaitersLeaveDescriptorsFree(t *testing.T) {
 	must.Pass(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &before))
 	must.Pass(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 1000, Max: before.Max}))
 	defer func() { must.Pass(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &before)) }()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, napping)
 		for range 1000 {
 			r.start("/app/10s/")
@@ -159,7 +160,7 @@ func TestWaitersLeaveDescriptorsFree(t *testing.T) {
 }
 
 func TestOnlyRequestsLikeThoseThatMetAQueueWait(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRigWithCallers(t, napping, "") // so that a key takes two writes
 		r.store.swap = func(ctx context.Context, w kv.Write) (kv.Record, bool, error) {
 			time.Sleep(time.Second)
@@ -188,7 +189,7 @@ func TestOnlyRequestsLikeThoseThatMetAQueueWait(t *testing.T) {
 
 // Until the first answers, a slow route looks like a swamped one.
 func TestANewGatewayDelaysAFloodButRefusesNoneOnAGuess(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, napping)
 		var answers []<-chan *httptest.ResponseRecorder
 		for range 500 {
@@ -207,7 +208,7 @@ func TestANewGatewayDelaysAFloodButRefusesNoneOnAGuess(t *testing.T) {
 }
 
 func TestQueueingIsReadOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRigWithCallers(t, napping, "") // so that a key takes two writes
 		r.add(2, napping)
 		r.crowd(time.Second)

@@ -2,14 +2,14 @@ package gateway
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func TestARequestThatRanWhileWritesWereLostIsNotDone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, napping)
 		r.expect(r.post("/app/0s/", "", "Idempotency-Key", "answered"), 200, "done")
 		running := r.start("/app/2s/")
@@ -25,7 +25,7 @@ func TestARequestThatRanWhileWritesWereLostIsNotDone(t *testing.T) {
 }
 
 func TestARequestThatBeganBetweenTwoLossesIsNotDone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, napping)
 		r.WithholdAnswers([]kv.ShardID{1})
 		time.Sleep(time.Second)

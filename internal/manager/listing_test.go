@@ -2,12 +2,12 @@ package manager
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/route"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func TestOnlyAVersionThatCanWaitHearsLateOfANewPeer(t *testing.T) {
@@ -24,7 +24,7 @@ func TestOnlyAVersionThatCanWaitHearsLateOfANewPeer(t *testing.T) {
 		"replanned":   {stage: control.Starting, replanned: true, want: 1},
 		"serving":     {stage: control.Serving, want: 1},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			release := &control.Release{Version: 2, Program: control.Program{Modules: make([]control.Module, 1)}}
 			v := &dispatch{directory: route.NewDirectory(&release.Program, new(route.Balancer))}
 			v.common = control.VersionOrders{Version: 2, Release: release, Urgent: c.urgent}

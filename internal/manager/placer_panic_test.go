@@ -3,15 +3,15 @@ package manager
 import (
 	"log/slog"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager/planner"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func TestAPlannerThatPanicsGoesOnFromItsLastState(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		release := &control.Release{Version: 3, Program: control.Program{Modules: []control.Module{{Name: "a"}}}}
 		p := &placer{leaderState: &leaderState{manager: new(manager)}, release: release, planner: planner.New(release, nil)}
 		p.leaderState.Logger, p.lastState = slog.New(slog.DiscardHandler), p.planner.State()

@@ -8,9 +8,9 @@ import (
 	"runtime"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/testing/simnet"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
@@ -26,13 +26,11 @@ var simulating atomic.Bool
 // So a wait costs nothing, and a busy host cannot make a lease lapse. The test's
 // clusters use a network in memory and real disks. The test must not be parallel.
 func simulate(t *testing.T, test func(*testing.T)) {
-	// In Go 1.26 the timers of a bubble share one context of the race detector,
-	// which crashes if two threads use it at once.
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // A run is then alike with and without the race detector.
 	simulating.Store(true)
 	defer simulating.Store(false)
 	today := time.Now()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(today)) // A restore numbers versions by the date.
 		// A bubble must end empty, and some goroutines end only at a timeout.
 		t.Cleanup(func() { time.Sleep(time.Hour) })

@@ -3,10 +3,10 @@ package node
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func TestALeavingNodeWaitsAsLongAsTheRoutesAllow(t *testing.T) {
@@ -24,7 +24,7 @@ func TestALeavingNodeWaitsAsLongAsTheRoutesAllow(t *testing.T) {
 		"an upload, and then its handler": {2 * timeout, 2 * timeout, 2 * timeout, true},
 		"a request that never ends":       {never, never, 2*timeout + overhead + streamGrace, false},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			began := time.Now()
 			shutdown := func(ctx context.Context) error {
 				select {
@@ -49,7 +49,7 @@ func TestALeavingNodeWaitsForAsLongAsItsSuccessorsOpen(t *testing.T) {
 		"a module with no room elsewhere":     {0, never, moveTimeout},
 		"a successor that goes away":          {time.Hour, never, time.Hour + moveTimeout},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			began := time.Now()
 			awaitMove(func() (bool, control.Orders, bool) {
 				return time.Since(began) >= c.moved, control.Orders{Succeeded: time.Since(began) < c.opening}, true

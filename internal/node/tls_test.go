@@ -8,10 +8,10 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func certificate(serial int64) []byte {
@@ -30,7 +30,7 @@ func TestClientCertificateIsReadAgain(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		write(certificate(1))
 		config := must.Get(ClientTLS(path, path))
 		for i, text := range [][]byte{[]byte("half written"), certificate(2)} {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/transport/rawsock"
 )
 
@@ -23,7 +24,7 @@ func oneTurn() *tlsTurns {
 
 // A busy node runs a goroutine some milliseconds after it has been woken.
 func TestABusyNodeSoonGivesAPoolItsConnections(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		turns, began := newTLSTurns(1, func() bool { return false }), time.Now()
 		var handshakes sync.WaitGroup
 		for range 128 {
@@ -48,7 +49,7 @@ func TestTLSHandshakesGiveWayOnlyInAnOverload(t *testing.T) {
 		done int32
 		took time.Duration
 	}{false: {2000, 2500 * time.Millisecond}, true: {200, time.Second}} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			turns, began := newTLSTurns(1, func() bool { return tight }), time.Now()
 			var done atomic.Int32
 			var handshakes sync.WaitGroup
@@ -76,7 +77,7 @@ func TestTLSHandshakesGiveWayOnlyInAnOverload(t *testing.T) {
 }
 
 func TestTheNewestTLSHandshakeGoesFirstAndTheOldestIsDropped(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		turns := oneTurn()
 		must.Have(turns.take())(t)
 		var served, dropped []int

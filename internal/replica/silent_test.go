@@ -4,10 +4,10 @@ import (
 	"context"
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -20,7 +20,7 @@ func TestAnOperatorSoonGivesUpOnMembersThatHang(t *testing.T) {
 	defer func(raised time.Duration) { askLimit = raised }(askLimit)
 	askLimit = usualAskLimit
 	credential := must.Get(must.Get(pki.NewAuthority()).Issue(pki.Store, "test"))
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		hang := func(ctx context.Context, _, _ string) (net.Conn, error) {
 			<-ctx.Done()
 			return nil, ctx.Err()

@@ -6,13 +6,13 @@ import (
 	"net"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager/planner/move"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -58,7 +58,7 @@ func TestOnlyAReplicaThatIsOnItsWayIsAwaited(t *testing.T) {
 }
 
 func TestAModuleIsNotAwaitedForEver(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		d := NewDirectory(testProgram, new(Balancer))
 		plan, machines := fleetOf(1, 1, 1)
 		machines[1].Processes = nil
@@ -102,7 +102,7 @@ func TestACallWaitsUntilItsDeadlineOnlyForWhatIsOnItsWay(t *testing.T) {
 		"it is independent of the module":  {&control.Peers{Awaited: []int{1}, Stopping: []int{1}}, Target{Module: 1, Independent: true}, true},
 		"it is a new request":              {&control.Peers{Awaited: []int{1}, Stopping: []int{1}}, Target{Method: control.Handler, Module: 1}, true},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			r := New(Config{Version: 1, Program: testProgram})
 			defer r.Close()
 			if c.peers != nil {
@@ -144,7 +144,7 @@ func TestACallThatWaitsReachesTheNextReplica(t *testing.T) {
 }
 
 func TestACallWhoseWaitIsEndingHearsThatItsModuleIsAwaited(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := New(Config{Version: 1, Program: testProgram})
 		defer r.Close()
 		none := make([][]control.Peer, len(testRoutes.Shapes))
@@ -206,7 +206,7 @@ func TestWaitingForAReplicaToStopIsNoQueue(t *testing.T) {
 }
 
 func TestAStoppingReplicaHasTheUsualWaitOnceItIsToldToStop(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := New(Config{Version: 1, Program: testProgram})
 		defer r.Close()
 		r.Update(testRoutes, &control.Peers{ByShape: make([][]control.Peer, 3), Awaited: []int{1}, Stopping: []int{1}})

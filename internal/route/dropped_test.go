@@ -6,12 +6,12 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -63,7 +63,7 @@ func TestOnlyASilenceInWhichThePeerIsDroppedIsCutShort(t *testing.T) {
 		"c d    p": usualTimeout,
 		"dlpc":     usualTimeout,
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			p, ended := newPausable(t), make(chan error)
 			var paused time.Time
 			for _, action := range script {

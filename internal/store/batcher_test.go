@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"log/slog"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/store/engine"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/manage"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 // countingEngine is an empty shard that counts the keys of a transaction's first read.
@@ -64,7 +64,7 @@ func (e *slowEngine) Get(keys []string) ([][]byte, error) {
 }
 
 func TestABatchThatCannotReadItsRecordsInTimeIsFollowedBySmallerOnes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		slow := new(slowEngine)
 		s := &server{peers: &manage.Client{Client: new(kv.Client)}, engine: slow, writes: make(queue, maxQueued), log: slog.New(slog.DiscardHandler)}
 		for range 2 {

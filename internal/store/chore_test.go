@@ -2,17 +2,16 @@ package store
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func TestExpiryThatIsOverdueGivesWayToNoWrite(t *testing.T) {
-	t.Parallel()
 	for overdue, want := range map[bool]time.Duration{false: 800 * time.Millisecond, true: 100 * time.Millisecond} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			s := &server{writes: make(queue, 1), choreTurn: newRestingTurn()}
 			defer close(s.writes)
 			go func() {

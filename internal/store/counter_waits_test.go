@@ -4,19 +4,18 @@ import (
 	"context"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/memory"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 var berths = kv.Key{Space: kv.CounterPrefix + "berths"}
 
 func withBerths(t *testing.T, quantity int64, body func(*testing.T, kv.Store)) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := memory.New()
 		outside(t, s).give(berths, quantity)
 		body(t, s)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 // contended is one key behind turns, whose batches take a millisecond.
@@ -65,7 +66,7 @@ func (c *contended) stop(t *testing.T) {
 }
 
 func TestFarAndNearWritersTakeTurns(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c, end := newContended(), time.Now().Add(2*time.Second)
 		trips := []time.Duration{10 * time.Microsecond, 300 * time.Microsecond, 2 * time.Millisecond, 9 * time.Millisecond}
 		const round = 18 * time.Millisecond // a trip and a batch for each, and a batch under way
@@ -95,7 +96,7 @@ func TestFarAndNearWritersTakeTurns(t *testing.T) {
 }
 
 func TestATurnLapses(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c, start := newContended(), time.Now()
 		for revision := range uint64(3) {
 			c.swap(1, revision)
@@ -148,7 +149,7 @@ func (q *queueing) wantSubmitted(when string, want ...*job) {
 }
 
 func TestAClientsWritesDoNotWaitForEachOtherOrForACommit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		q := newQueueing(t)
 		pipeline := []*job{q.send(1, 0), q.send(1, 0), q.send(1, 0)}
 		q.wantSubmitted("with no rival", pipeline...)
@@ -163,7 +164,7 @@ func TestAClientsWritesDoNotWaitForEachOtherOrForACommit(t *testing.T) {
 
 // Otherwise the rival could win behind each of the loser's tries, and make each guess stale.
 func TestNoRivalWritesBetweenALossAndTheRetry(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		q := newQueueing(t)
 		loser, rival := q.send(1, 0), q.send(2, 7)
 		q.lose(7, loser)
@@ -173,7 +174,7 @@ func TestNoRivalWritesBetweenALossAndTheRetry(t *testing.T) {
 }
 
 func TestATurnCoversEveryWriteThatLost(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		q := newQueueing(t)
 		q.lose(7, q.send(1, 0))
 		q.writes.take(nil, maxBatch)
@@ -192,7 +193,7 @@ func TestATurnCoversEveryWriteThatLost(t *testing.T) {
 }
 
 func TestAJobHasItsOwnTurnBesideItsProcess(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		q := newQueueing(t)
 		ofJob := func(revision uint64) *job {
 			j := &job{request: kv.Request{Ticket: kv.Ticket{Client: 1}, Write: kv.Write{If: revision, Holder: 9}}, done: make(chan struct{})}
@@ -212,7 +213,7 @@ func TestAJobHasItsOwnTurnBesideItsProcess(t *testing.T) {
 // A process runs the functions of all its waiting updates before it writes again, so two of 20 ms outlast the shortest turn.
 func TestWritersWithSlowUpdatesTakeTurns(t *testing.T) {
 	starved := func(work time.Duration) (wrong error) {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			c, end := newContended(), time.Now().Add(5*time.Second)
 			wins := make([]int, 3)
 			var clients sync.WaitGroup

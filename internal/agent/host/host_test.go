@@ -16,6 +16,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 type opener = func(ctx context.Context, module int, r *Replica) error
@@ -50,7 +51,7 @@ func expect(t *testing.T, h *Host, running, busy []int) {
 }
 
 func TestAModuleDrainsBeforeItCloses(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var lives [3]context.Context
 		var closes atomic.Int32
 		h := newHost(t, func(ctx context.Context, module int, _ *Replica) error {
@@ -83,7 +84,7 @@ func TestOnlyModulesOfKnownSizeOpenTogether(t *testing.T) {
 		2 * time.Second: {Modules: []int{0, 1, 2}, Sizes: []int64{0, 100, 100}},
 		3 * time.Second: {Modules: []int{0, 1, 2}},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			h := newHost(t, func(context.Context, int, *Replica) error {
 				time.Sleep(time.Second)
 				return nil
@@ -102,7 +103,7 @@ func TestOnlyModulesOfKnownSizeOpenTogether(t *testing.T) {
 }
 
 func TestAFailedModuleIsNamedAndTriedAgain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var tries atomic.Int32
 		h := newHost(t, func(_ context.Context, module int, _ *Replica) error {
 			if module == 1 && tries.Add(1) < 3 {
@@ -124,7 +125,7 @@ func TestAFailedModuleIsNamedAndTriedAgain(t *testing.T) {
 }
 
 func TestAnOpenThatIsNoLongerWantedIsCancelled(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var closes atomic.Int32
 		h := newHost(t, func(ctx context.Context, _ int, _ *Replica) error {
 			<-ctx.Done()
@@ -180,7 +181,7 @@ func TestMemoryIsMeasuredAndFreed(t *testing.T) {
 
 func TestMovesLeakNothing(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // each processor keeps dead goroutines, on the heap
-	synctest.Test(t, func(t *testing.T) {           // which fails if a goroutine is left
+	bubble.Test(t, func(t *testing.T) {             // which fails if a goroutine is left
 		h := newHost(t, func(_ context.Context, _ int, r *Replica) error {
 			r.Value = make([]byte, 64<<10)
 			return nil
@@ -228,7 +229,7 @@ func TestNoCallMeetsAClosedReplica(t *testing.T) {
 }
 
 func TestGarbageIsTouchedOnceTheModulesHaveSettled(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		h := newHost(t, func(context.Context, int, *Replica) error { return nil }, nil)
 		// Touching begins with the only collection that is forced while no module stops.
 		touches := func(slot control.Slot, gentle bool, wait time.Duration) uint64 {
@@ -261,7 +262,7 @@ func TestAStandbyFreesItsMemoryInStepsUntilItWakes(t *testing.T) {
 		return sample[0].Value.Uint64()
 	}
 	limit := debug.SetMemoryLimit(-1)
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		h := newHost(t, func(_ context.Context, _ int, r *Replica) error {
 			r.Value = make([]byte, size)
 			return nil

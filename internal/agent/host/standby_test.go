@@ -4,14 +4,14 @@ import (
 	"context"
 	"runtime"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func TestAModuleThatDoesNotCloseSpoilsTheStandby(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		h := newHost(t, func(context.Context, int, *Replica) error { return nil }, nil)
 		h.Want(sized(0), false)
 		expect(t, h, []int{0}, nil)

@@ -4,10 +4,10 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 const weight = 8 << 20
@@ -30,7 +30,7 @@ func together(t *testing.T) (*Host, *atomic.Int32) {
 func near(got, want int64) bool { return max(got-want, want-got) < weight/8 }
 
 func TestModulesThatOpenTogetherReportTheirHeapUntilTheyAreToldTheirSizes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		h, opens := together(t)
 		if status := h.Status(); !near(status.Heap, 3*weight) || !status.Running[0].Unmeasured || status.Held() != 0 {
 			t.Errorf("the status is %+v, want a heap of %d and no sizes", status, 3*weight)
@@ -44,7 +44,7 @@ func TestModulesThatOpenTogetherReportTheirHeapUntilTheyAreToldTheirSizes(t *tes
 }
 
 func TestAModuleThatIsDownDoesNotKeepTheOthersFromBeingWeighed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		h := newHost(t, func(ctx context.Context, module int, r *Replica) error {
 			if module == 1 {
 				<-ctx.Done()
@@ -63,7 +63,7 @@ func TestAModuleThatIsDownDoesNotKeepTheOthersFromBeingWeighed(t *testing.T) {
 }
 
 func TestAModuleWhoseSizeIsNoLongerTrustedOpensAgainAndIsMeasured(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		h, opens := together(t)
 		h.Want(control.Slot{Modules: []int{0, 1}, Sizes: []int64{weight, 0}}, true)
 		time.Sleep(time.Second)

@@ -6,12 +6,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/memory"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 // flaky is one replica's way to the store. It is cut off at times, and loses replies.
@@ -37,7 +37,7 @@ func (f *flaky) Swap(ctx context.Context, w kv.Write) (kv.Record, bool, error) {
 
 func TestOneReplicaRunsTheJobThroughFaults(t *testing.T) {
 	for seed := range uint64(50) {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			ctx, stop := context.WithCancel(t.Context())
 			store := memory.New()
 			var running, starts atomic.Int32

@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 // A hungProcess has one call that does not return. It lists the steps of its stop, each with its second.
@@ -53,7 +53,7 @@ func TestALeakedCallSkipsNoStepOfAStop(t *testing.T) {
 
 		"attempts@60 goroutines@60 goroutines@60 close@60 abandon@150 late@150 exit@150": {sick: sick},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			p.began, p.steps, p.abandoned, p.release = time.Now(), make(chan string, 20), make(chan struct{}), make(chan struct{})
 			defer close(p.release)
 			outOfTime := func() bool { return time.Since(p.began) > time.Minute }

@@ -14,12 +14,13 @@ import (
 
 	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/state"
 	"github.com/placewell/placewell/state/statetest"
 )
 
 func TestRoundTrips(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		store := newNetwork(0)
 		here, there := process(t, table.Config{Store: store}), process(t, table.Config{Store: store})
 		keep := func(*int, bool) error { return nil }
@@ -53,7 +54,7 @@ func busy(ctx context.Context, group *sync.WaitGroup) {
 }
 
 func TestWaitingUpdatesShareOneWrite(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		store := newNetwork(0)
 		ctx := process(t, table.Config{Store: store})
 		var group sync.WaitGroup
@@ -71,7 +72,7 @@ func TestWaitingUpdatesShareOneWrite(t *testing.T) {
 }
 
 func TestOneCallersTroubleIsItsOwn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		ctx := process(t, table.Config{Store: newNetwork(0)})
 		var group sync.WaitGroup
 		busy(ctx, &group)
@@ -101,7 +102,7 @@ func TestOneCallersTroubleIsItsOwn(t *testing.T) {
 }
 
 func TestAPanicOnAWrongGuessDoesNotCount(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		store := newNetwork(0)
 		if err := blue.Put(process(t, table.Config{Store: store}), "k", 4); err != nil {
 			t.Fatal(err)
@@ -114,7 +115,7 @@ func TestAPanicOnAWrongGuessDoesNotCount(t *testing.T) {
 }
 
 func TestTheGateIsAskedBeforeEachWrite(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var shut atomic.Bool
 		errShut := outcome.Refused("shut")
 		ctx := process(t, table.Config{Store: newNetwork(0), Gate: func(_ context.Context, write bool) error {
@@ -140,7 +141,7 @@ func TestTheGateIsAskedBeforeEachWrite(t *testing.T) {
 }
 
 func TestASweepLosesNoConcurrentUpdateAndSurvivesFaults(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const keys = 200
 		store := newNetwork(1)
 		store.jitter = time.Millisecond

@@ -12,6 +12,7 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/memory"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/state"
 )
 
@@ -34,8 +35,7 @@ func wantBerths(ctx context.Context, t *testing.T, want string) {
 }
 
 func TestACountersKeysAreListedUntilTheyAreDeleted(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		store := memory.New()
 		ctx := process(t, table.Config{Store: store})
 		must.Pass(t, errors.Join(berths.Give(ctx, "a", 5), berths.Give(ctx, "b", 7), berths.Give(ctx, "c", 1)))
@@ -61,9 +61,8 @@ func TestACountersKeysAreListedUntilTheyAreDeleted(t *testing.T) {
 }
 
 func TestAShortageAtADeletedKeyIsStillChecked(t *testing.T) {
-	t.Parallel()
 	for late := time.Duration(0); late < 20*time.Second; late += 2 * time.Second {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			ctx := process(t, table.Config{Store: memory.New()})
 			must.Pass(t, errors.Join(berths.Give(ctx, "a", 100), berths.Delete(ctx, "a")))
 			time.Sleep(10*time.Minute - 4*time.Second + late) // The row would go during one of these transactions.

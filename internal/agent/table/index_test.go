@@ -19,6 +19,7 @@ import (
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/memory"
 	"github.com/placewell/placewell/internal/store/walk"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/state"
 	"github.com/placewell/placewell/state/statetest"
 )
@@ -80,9 +81,8 @@ func (s *hookedStore) Step(ctx context.Context, w kv.Write, step kv.Step) (kv.An
 }
 
 func TestNoEntryIsMissedOrPrunedBesideWritersReadersAndFaults(t *testing.T) {
-	t.Parallel()
 	for seed := range uint64(6) {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			n := newNetwork(seed)
 			n.jitter = 5 * time.Millisecond
 			h := &harbour{t: t, store: &hookedStore{n, func(kv.Write) { time.Sleep(100 * time.Microsecond) }}}
@@ -113,8 +113,7 @@ func TestNoEntryIsMissedOrPrunedBesideWritersReadersAndFaults(t *testing.T) {
 }
 
 func TestEntriesGoAfterTheirRecordsOrTheirIndex(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		h := &harbour{t: t, store: memory.New()}
 		wantEntries := func(want int) {
 			t.Helper()
@@ -225,9 +224,8 @@ func TestAWriteAndItsEntriesTakeOneStepUnlessTheRecordHasChanged(t *testing.T) {
 }
 
 func TestASlowDeletionOfAnEntryDoesNotUndoALaterWrite(t *testing.T) {
-	t.Parallel()
 	for _, inMethod := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			var slowed atomic.Bool
 			store := &deferringStore{hookedStore{memory.New(), func(w kv.Write) {
 				if kv.IsIndex(w.Key.Space) && slowed.CompareAndSwap(false, true) {
@@ -314,8 +312,7 @@ func (s *countingStore) Get(ctx context.Context, key kv.Key) (kv.Record, error) 
 }
 
 func TestAPageComesWithItsRecordsAndWaitsOnlyForALockedOne(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		store := &countingStore{Store: memory.New()}
 		ctx := (&harbour{t: t, store: store}).deploy(indexedCrates)
 		for key := range 50 {
@@ -343,8 +340,7 @@ func TestAPageComesWithItsRecordsAndWaitsOnlyForALockedOne(t *testing.T) {
 }
 
 func TestAFillGoesOnWhereAnEarlierVersionStopped(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const records = 300
 		n := newNetwork(0)
 		h := &harbour{t: t, store: n}

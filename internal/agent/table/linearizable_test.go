@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -16,6 +15,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/state"
 )
 
@@ -171,7 +171,7 @@ func (n *network) sometimesWrong() func(kv.Record) kv.Record {
 func TestTwoVersionsAreLinearizableUnderFaults(t *testing.T) {
 	for seed := range uint64(400) {
 		var h history
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			store := newNetwork(seed)
 			store.oneWay, store.jitter, store.faults = 100*time.Microsecond, 2*time.Millisecond, float64(seed%3)*0.06
 			if seed%4 > 0 {

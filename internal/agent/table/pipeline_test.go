@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -16,6 +15,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/state/statetest"
 )
 
@@ -45,7 +45,7 @@ func stream(ctx context.Context, n int, gap time.Duration, change func(*int, boo
 }
 
 func TestAnUpdateDoesNotWaitForTheWriteBeforeIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		ctx := process(t, table.Config{Store: newNetwork(0)})
 		for i, got := range stream(ctx, 50, roundTrip*3/10, increment) {
 			if want := (result{count: i + 1, took: roundTrip}); got != want {
@@ -56,7 +56,7 @@ func TestAnUpdateDoesNotWaitForTheWriteBeforeIt(t *testing.T) {
 }
 
 func TestAVeryHotKeyHasAFewWritesEvenlySpread(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const trips, updatesPerTrip = 40, 100
 		store := newNetwork(0)
 		results := stream(process(t, table.Config{Store: store}), trips*updatesPerTrip, roundTrip/updatesPerTrip+1, increment)
@@ -91,7 +91,7 @@ func TestSlowEditsAreNotHeldForOneLongBatch(t *testing.T) {
 }
 
 func TestALargeRecordIsCombinedAndNotPipelined(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		store, blobs := newNetwork(0), statetest.NewTable[[]byte]("blobs")
 		session := table.NewSession(table.Config{Store: store, Tables: []table.Any{blobs}})
 		defer session.Close()
@@ -111,7 +111,7 @@ func TestALargeRecordIsCombinedAndNotPipelined(t *testing.T) {
 }
 
 func TestAGateThatShutsStopsOnlyTheUpdatesThatWaitBehindAWrite(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		errShut, shuts := outcome.Refused("shut"), time.Now().Add(roundTrip/2)
 		store := newNetwork(0)
 		ctx := process(t, table.Config{
@@ -139,7 +139,7 @@ func TestAGateThatShutsStopsOnlyTheUpdatesThatWaitBehindAWrite(t *testing.T) {
 }
 
 func TestAPanicBehindAWriteIsOneCallers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		ctx := process(t, table.Config{Store: newNetwork(0)})
 		var group sync.WaitGroup
 		group.Go(func() {
@@ -184,7 +184,7 @@ func TestTroubleInMidPipelineIsOneCallers(t *testing.T) {
 		{"overtaken", roundTrip / 4, true, nil, 4},
 		{"overtaken for long", 10 * roundTrip, true, nil, 4},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			store := newNetwork(0)
 			var writes atomic.Int32
 			ctx := process(t, table.Config{Store: swapper{store, func(ctx context.Context, w kv.Write) (r kv.Record, won bool, err error) {
@@ -214,7 +214,7 @@ func TestTroubleInMidPipelineIsOneCallers(t *testing.T) {
 }
 
 func TestAnErrorOnAWriteInFlightCountsOnlyIfThatWins(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		store := newNetwork(0)
 		var writes atomic.Int32
 		ctx := process(t, table.Config{Store: swapper{store, func(ctx context.Context, w kv.Write) (kv.Record, bool, error) {
@@ -242,7 +242,7 @@ func TestPipelinesAreLinearizableUnderFaults(t *testing.T) {
 	var followed atomic.Int64
 	for seed := range uint64(400) {
 		var h history
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			store := newNetwork(seed)
 			store.jitter, store.faults = time.Duration(seed%5)*500*time.Microsecond, float64(seed%4)*0.03
 			if seed%2 > 0 {

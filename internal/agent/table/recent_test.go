@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/agent/table"
@@ -18,6 +17,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/memory"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/state"
 	"github.com/placewell/placewell/state/statetest"
 )
@@ -145,7 +145,7 @@ func TestACopyOfARequestReadsItsOwnDataAtAnyRate(t *testing.T) {
 }
 
 func TestReadsInPlaceOfACopyAreRationedAndOthersAreNot(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		m := newMachine(t)
 		must.Pass(t, tariffs.Put(m.ctx, "k", tariff{Price: 1}))
 		answered := 0

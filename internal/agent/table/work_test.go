@@ -3,13 +3,13 @@ package table_test
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/memory"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 // A wiredStore keeps the last write as a server would have parsed it.
@@ -27,8 +27,7 @@ func (s *wiredStore) Swap(ctx context.Context, w kv.Write) (kv.Record, bool, err
 }
 
 func TestAWriteTellsTheStoreHowLongItsUpdatesTake(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const work = 60 * time.Millisecond
 		store := &wiredStore{Store: memory.New()}
 		must.Have(blue.Update(process(t, table.Config{Store: store}), "slow", func(n *int, _ bool) error {

@@ -3,12 +3,12 @@ package table_test
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/memory"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/state"
 )
 
@@ -20,8 +20,7 @@ func (queuedStore) Reserve(int, kv.Priority, time.Duration) (time.Duration, bool
 }
 
 func TestOnlyWorkOfALowPriorityThatHoldsNoLockYields(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		deployed := (&harbour{t: t, store: queuedStore{memory.New()}}).deploy(indexedCrates)
 		get := func(ctx context.Context) error { _, _, err := indexedCrates.Get(ctx, "a"); return err }
 		for priority, want := range map[kv.Priority]time.Duration{kv.Background: time.Second, kv.Sheddable: time.Second, kv.Normal: 0} {

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/agent/table"
@@ -17,6 +16,7 @@ import (
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/memory"
 	"github.com/placewell/placewell/internal/store/queue"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 // A fleet is the runners of one kind of task, in simulated time that begins at midnight.
@@ -34,8 +34,7 @@ type fleet struct {
 }
 
 func withFleet(t *testing.T, body func(*fleet)) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		arguments := table.DeclareTasks("chime", reflect.TypeFor[time.Time](), table.Options{Private: true})
 		body(&fleet{T: t, Store: memory.New(), kind: Kind{Name: "chime", Table: arguments, Concurrency: 4, Timeout: time.Minute}})
 	})

@@ -5,10 +5,10 @@ import (
 	"math"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 const ms = time.Millisecond
@@ -33,7 +33,7 @@ func spend(parent *Span, place int, d time.Duration) {
 }
 
 func TestOverlappingCallsAreChargedToTheOneThatWasWaitedFor(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		root := Start(0)
 		spend(root, control.InStore, 5*ms)
 		var calls sync.WaitGroup
@@ -54,7 +54,7 @@ func TestOverlappingCallsAreChargedToTheOneThatWasWaitedFor(t *testing.T) {
 }
 
 func TestARemoteCallIsItsProcessesTimeAndTheNetworks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		root := Start(0)
 		call := root.Child(1)
 		time.Sleep(3 * ms)
@@ -81,7 +81,7 @@ func TestARemoteCallIsItsProcessesTimeAndTheNetworks(t *testing.T) {
 }
 
 func TestOnlyCallsThatCanBearItAreTimed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		root := Start(0)
 		for range 1000 {
 			spend(root, 1, ms)
@@ -98,7 +98,7 @@ func TestOnlyCallsThatCanBearItAreTimed(t *testing.T) {
 }
 
 func TestABurstOfCallsIsTimedOnlyAtFirst(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		root, timed := Start(0), 0
 		for root.Child(1) != nil {
 			timed++

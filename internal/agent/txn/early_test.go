@@ -3,13 +3,13 @@ package txn_test
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/agent/txn"
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/memory"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/state"
 )
 
@@ -30,10 +30,9 @@ func (s slowSwapStore) Step(ctx context.Context, w kv.Write, step kv.Step) (kv.A
 }
 
 func TestACallOvertakesOnlyARecordsFirstWriteAndStillSeesIt(t *testing.T) {
-	t.Parallel()
 	// Each letter is a write of the one record, and each ">" a call to a further process. A "+" writes another record, with which the next write could ride.
 	for script, waits := range map[string]time.Duration{"z>": 0, "z>>": 0, "az>": 2, "a>z>": 2, "ab>z>": 3, ">z>": 1, "a>+z>": 2} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			ctx, store, key, began := t.Context(), slowSwapStore{memory.New()}, kv.Key{Space: "t", Name: "k"}, time.Now()
 			scope := txn.New(ctx, store)
 			for _, action := range []byte(script) {
@@ -81,8 +80,7 @@ func get(ctx context.Context, s *txn.Scope, key kv.Key) (value string, err error
 }
 
 func TestAMethodDoesNotTakeAnotherCallsWriteForItsCallers(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		store, key := slowSwapStore{memory.New()}, kv.Key{Space: "t", Name: "k"}
 		handler := txn.New(t.Context(), store)
 		beside, _ := depart(t, handler, store)
@@ -99,8 +97,7 @@ func TestAMethodDoesNotTakeAnotherCallsWriteForItsCallers(t *testing.T) {
 }
 
 func TestACallOvertakesAWriteOnceTheEarlierCallsHaveEnded(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		store, began := slowSwapStore{memory.New()}, time.Now()
 		handler := txn.New(t.Context(), store)
 		defer handler.Close()
@@ -127,8 +124,7 @@ func (s fullStore) Step(ctx context.Context, w kv.Write, step kv.Step) (kv.Answe
 }
 
 func TestAMethodStopsWaitingForAWriteThatTheStoreHasRefused(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		store, key, began := fullStore{memory.New()}, kv.Key{Space: "t", Name: "k"}, time.Now()
 		handler := txn.New(t.Context(), store)
 		must.Pass(t, handler.Overwrite(t.Context(), kv.Writer{}, key, []byte("new")))
@@ -142,9 +138,8 @@ func TestAMethodStopsWaitingForAWriteThatTheStoreHasRefused(t *testing.T) {
 }
 
 func TestAMethodSeesTheOldRecordIfItsCallersWriteHasFailed(t *testing.T) {
-	t.Parallel()
 	for _, old := range []string{"", "old"} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			ctx, store, key := t.Context(), memory.New(), kv.Key{Space: "t", Name: "k"}
 			before, _, err := store.Swap(ctx, kv.Write{Key: key, Value: []byte(old), Delete: old == ""})
 			must.Pass(t, err)

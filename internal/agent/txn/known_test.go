@@ -4,10 +4,10 @@ import (
 	"context"
 	"net/http"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/placewelltest"
 	"github.com/placewell/placewell/state"
@@ -15,8 +15,7 @@ import (
 )
 
 func withAccounts(t *testing.T, body func(context.Context, *testing.T)) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) { body(statetest.NewStore(t).Deploy(accounts).Context(), t) })
+	bubble.Test(t, func(t *testing.T) { body(statetest.NewStore(t).Deploy(accounts).Context(), t) })
 }
 
 func TestABodyCanWaitForAnEarlierGoroutine(t *testing.T) {

@@ -7,11 +7,11 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell"
 	"github.com/placewell/placewell/internal/agent/txn"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/placewelltest"
 	"github.com/placewell/placewell/state"
 	"github.com/placewell/placewell/state/statetest"
@@ -71,9 +71,8 @@ func TestABodyCannotWaitForAWorkerThatUsesTheOuterContext(t *testing.T) {
 }
 
 func TestAWorkerIsRefusedThoughItsBodyHasGivenUpAtItsDeadline(t *testing.T) {
-	t.Parallel()
 	for _, limit := range []time.Duration{time.Second, txn.MaxTime} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			outer, hand := statetest.NewStore(t).Deploy(accounts).Context(), startWorker()
 			limited, cancel := context.WithTimeout(outer, limit)
 			defer cancel()
@@ -90,8 +89,7 @@ func TestAWorkerIsRefusedThoughItsBodyHasGivenUpAtItsDeadline(t *testing.T) {
 }
 
 func TestAStepThatWaitsForABodyEndsWithItsContextAndHarmsNoTransaction(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		outer, hand := statetest.NewStore(t).Deploy(accounts).Context(), startWorker()
 		limited, cancel := context.WithTimeout(outer, time.Second)
 		defer cancel()
@@ -105,8 +103,7 @@ func TestAStepThatWaitsForABodyEndsWithItsContextAndHarmsNoTransaction(t *testin
 
 // Some body is open at every moment, for far longer than a transaction may take.
 func TestWorkersThatShareAContextWaitOnlyForTheBodiesThatAreOpen(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const rounds, longest = 20, time.Second
 		shared := statetest.NewStore(t).Deploy(accounts).Context()
 		var workers sync.WaitGroup

@@ -6,20 +6,19 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/agent/txn"
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/store/memory"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/state"
 	"github.com/placewell/placewell/state/statetest"
 )
 
 func TestARecordWithAQueueIsNamedUntilThatIsGoneAndACounterHasNone(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var board notice.Board
 		session := table.NewSession(table.Config{Store: txn.WatchQueues(memory.New(), &board), Version: 1})
 		defer session.Close()
@@ -49,8 +48,7 @@ func TestARecordWithAQueueIsNamedUntilThatIsGoneAndACounterHasNone(t *testing.T)
 }
 
 func TestATransactionThatTakesTooLongIsToldAtItsNextStep(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		ctx := statetest.NewStore(t).Deploy(accounts).Context()
 		wantError(t, state.Atomically(ctx, func(ctx context.Context) error {
 			wantError(t, add(ctx, "a", 1), nil)
@@ -63,8 +61,7 @@ func TestATransactionThatTakesTooLongIsToldAtItsNextStep(t *testing.T) {
 }
 
 func TestAnOverloadedRecordGoesOnCommitting(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		ctx := statetest.NewStore(t).Deploy(accounts).Context()
 		var all sync.WaitGroup
 		for range 100 {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/agent/txn"
@@ -14,6 +13,7 @@ import (
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/memory"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/placewelltest"
 	"github.com/placewell/placewell/state"
 )
@@ -58,9 +58,8 @@ func (s *twoShardStore) wantEach(t *testing.T, count int, wantLeast, wantMost in
 }
 
 func TestARunOfWritesIsSentUnaskedWithFewOperationsForEachShard(t *testing.T) {
-	t.Parallel()
 	for count, most := range map[int]int32{12: 2, txn.MaxKeys: 8} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			s := &twoShardStore{Store: memory.New()}
 			scope := s.startGives(t, count)
 			time.Sleep(time.Millisecond)
@@ -76,8 +75,7 @@ func TestARunOfWritesIsSentUnaskedWithFewOperationsForEachShard(t *testing.T) {
 }
 
 func TestAnAbortFreesTheRidersOfAStepInDoubt(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := &twoShardStore{Store: memory.New(), lost: outcome.ErrUnknown}
 		scope := s.startGives(t, 12)
 		time.Sleep(time.Millisecond)

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 
 	"github.com/placewell/placewell"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/placewelltest"
 	"github.com/placewell/placewell/state"
 	"github.com/placewell/placewell/state/statetest"
@@ -61,7 +62,6 @@ func TestAPutThatIsRefusedForItsContextFailsTheBody(t *testing.T) {
 }
 
 func TestAWorkersWriteOnTheOuterContextFollowsOnlyACommit(t *testing.T) {
-	t.Parallel()
 	loseConflict := inTurn(getA, func(ctx context.Context) error { return addToA(state.Outside(ctx)) })
 	ends := []struct {
 		step step
@@ -70,7 +70,7 @@ func TestAWorkersWriteOnTheOuterContextFollowsOnlyACommit(t *testing.T) {
 	charge := func(ctx context.Context) error { return accounts.Put(ctx, "charge", 1) }
 	for _, end := range ends {
 		for _, work := range []step{charge, nested(charge)} {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				outer, writer, reader := statetest.NewStore(t).Deploy(accounts).Context(), startWorker(), startWorker()
 				var written, read <-chan error
 				wantError(t, state.Atomically(outer, func(ctx context.Context) error {

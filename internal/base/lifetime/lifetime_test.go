@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func ended(ctx context.Context) bool {
@@ -21,7 +23,7 @@ func ended(ctx context.Context) bool {
 }
 
 func TestADeadlinePassesWatchedOrNot(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		until := time.Now().Add(time.Second)
 		alone, parent, child := &Context{Until: until}, &Context{Until: until}, new(Context)
 		child.Follow(parent, new(Link))
@@ -84,7 +86,7 @@ func TestNobodyMissesAnEndThatRacesWithIt(t *testing.T) {
 }
 
 func TestAStandardParentIsFollowedUntilTheLinkIsBroken(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		parent, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		var follower, parted, late Context

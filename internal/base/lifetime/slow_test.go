@@ -6,12 +6,13 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func TestOnlyWorkThatOutlastsTheDelayIsActedOnAndThenAtOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		list := &SlowList{Delay: 50*time.Millisecond + time.Microsecond}
 		var wg sync.WaitGroup
 		for seed := range uint64(5) {
@@ -35,7 +36,7 @@ func TestOnlyWorkThatOutlastsTheDelayIsActedOnAndThenAtOnce(t *testing.T) {
 }
 
 func TestATimeoutKeepsItsDeadlineAndQuickWorkHasNoTimer(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		list := &SlowList{Delay: time.Second}
 		for _, d := range []time.Duration{time.Millisecond, list.Delay, 2 * list.Delay, time.Hour} {
 			slow, began := new(Timeout), time.Now()

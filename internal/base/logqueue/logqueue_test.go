@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 // A sink takes nothing until it is opened.
@@ -21,7 +23,7 @@ func (s *sink) Write(p []byte) (int, error) {
 }
 
 func TestAStalledLogCostsOneWaitAndCountsWhatItLoses(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const extra = 5
 		log, line := &sink{open: make(chan struct{})}, strings.Repeat("x", 1023)+"\n"
 		w, began := New(log), time.Now()

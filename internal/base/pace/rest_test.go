@@ -2,12 +2,13 @@ package pace
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func TestRestFollowsWork(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var r Rester
 		r.Rest(1)
 		for _, c := range []struct {

@@ -3,12 +3,13 @@ package sleep
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func TestWhatEndsASleep(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		expect := func(what string, early <-chan struct{}, wantSlept time.Duration, wantLive bool) {

@@ -5,10 +5,10 @@ import (
 	"context"
 	"io"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 // hundredth gives a hundredth of a core.
@@ -24,7 +24,7 @@ func (b *hundredth) Wait(context.Context) {
 func TestABinaryArrivesAsFastAsItsBudgetAllows(t *testing.T) {
 	const pieces = 8
 	for budget, want := range map[Budget]time.Duration{nil: pieces * piecePause, new(hundredth): 100 * pieces * pieceCPU} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			store, began := must.Get(Open(t.TempDir())), time.Now()
 			store.Budget = budget
 			must.Get(store.Put(bytes.NewReader(make([]byte, pieces*piece))))

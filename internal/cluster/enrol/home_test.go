@@ -9,10 +9,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -76,8 +76,7 @@ func TestAnOutdatedListLeadsToNoOtherCluster(t *testing.T) {
 }
 
 func TestManagersThatRanBesideAServersOwnNeverSucceedThem(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		dir := t.TempDir()
 		h := openHome(t, dir, production.Managers)
 		must.Pass(t, h.Hear(production))
@@ -90,8 +89,7 @@ func TestManagersThatRanBesideAServersOwnNeverSucceedThem(t *testing.T) {
 }
 
 func TestFormerManagersDoNotTakeAServerBack(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		h := openHome(t, t.TempDir(), production.Managers)
 		must.Pass(t, h.Hear(production))
 		time.Sleep(time.Hour)
@@ -170,8 +168,7 @@ func TestAFileMayBeCorrectedWithHostNames(t *testing.T) {
 }
 
 func TestAnUpgradedServerPrefersTheManagersInItsFile(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		dir := t.TempDir()
 		must.Pass(t, Member{Dir: dir}.RememberManagers(elsewhere))
 		h := openHome(t, dir, production.Managers)

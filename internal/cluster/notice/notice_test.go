@@ -4,15 +4,15 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 	"unicode/utf8"
 
 	"github.com/placewell/placewell/internal/cluster/notice"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func TestConditionsLastUntilClearedAndActionsForAnHour(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		changes, began := 0, time.Now()
 		board := &notice.Board{Changed: func() { changes++ }}
 		job, process := notice.Subject{Kind: "job_failing", Job: "sweep"}, notice.Subject{Kind: "process_replaced"}

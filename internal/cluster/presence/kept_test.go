@@ -5,12 +5,12 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/enrol"
 	"github.com/placewell/placewell/internal/replica"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -30,7 +30,7 @@ func TestOnlyAReplicaThatHeldAStateLeavesOne(t *testing.T) {
 }
 
 func TestAStateIsReportedAndKeptHoweverOldItIs(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		credential := must.Get(must.Get(pki.NewAuthority()).Issue(pki.Store, "old"))
 		a := Agent{Member: enrol.Member{Dir: t.TempDir()}, Dialer: &rpc.Dialer{Credential: credential}}
 		state := filepath.Join(a.Member.Dir, KeptDir, time.Now().AddDate(-1, 0, 0).Format(keptLayout))

@@ -2,19 +2,18 @@ package presence
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/enrol"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
 func TestAnUpgradedServerJoinsRememberedManagersOnlyIfTheySeatIt(t *testing.T) {
-	t.Parallel()
 	listed := Order{Leader: "listed:1", Managers: []string{"listed:1"}, Cluster: pki.Cluster{ID: 1, Lineage: 1, Managers: []string{"listed:1"}}}
 	for _, seated := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			managers := []string{"other:1"}
 			other := Order{Leader: managers[0], Managers: managers, Cluster: pki.Cluster{ID: 2, Lineage: 1, Managers: managers}, Seated: seated}
 			member := enrol.Member{Dir: t.TempDir(), File: enrol.File{Managers: listed.Managers}}

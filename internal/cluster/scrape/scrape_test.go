@@ -6,15 +6,15 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 // A process closes its modules only once its calls have returned, and promhttp's handler ignores its context.
 func TestAStuckHandlerHoldsNoCallAndDoesNotPileUp(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const stuckFor, patience = time.Hour, 2 * time.Second
 		var runs atomic.Int32
 		Handler.Store(new(http.Handler(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/transport/header"
 )
 
@@ -42,7 +42,7 @@ func compare(t *testing.T, handler http.HandlerFunc, input string, split int) {
 	var answers [2][]string
 	var runs [2]atomic.Int32
 	for i := range answers {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			full := standard(func(w http.ResponseWriter, r *http.Request) {
 				runs[i].Add(1)
 				handler(w, r)

@@ -20,6 +20,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/lifetime"
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 const (
@@ -103,7 +104,7 @@ func inLane(w http.ResponseWriter) bool {
 }
 
 func TestPlainRequestsStayInTheLaneUntilItIdles(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := connect(t, withLane(standard(func(w http.ResponseWriter, r *http.Request) {
 			time.Sleep(must.Get(time.ParseDuration(r.URL.RawQuery)))
 			fmt.Fprint(w, inLane(w) && r.Context().Err() == nil)
@@ -124,7 +125,7 @@ func TestPlainRequestsStayInTheLaneUntilItIdles(t *testing.T) {
 
 func TestAClientThatSendsNoHeadIsDropped(t *testing.T) {
 	for _, sent := range []string{"", get[:20]} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			c, began := connect(t, withLane(standard(describe))), time.Now()
 			if sent != "" {
 				c.send(sent)
@@ -137,7 +138,7 @@ func TestAClientThatSendsNoHeadIsDropped(t *testing.T) {
 }
 
 func TestAClientThatTakesNoResponseIsDropped(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := connect(t, withLane(standard(func(w http.ResponseWriter, _ *http.Request) {
 			_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(time.Second))
 		})))
@@ -151,7 +152,7 @@ func TestAClientThatTakesNoResponseIsDropped(t *testing.T) {
 func TestTheContextEndsWhenTheClientLeaves(t *testing.T) {
 	for _, flush := range []bool{false, true} {
 		for _, stay := range []time.Duration{0, time.Hour} {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				ended := make(chan time.Time, 1)
 				c := connect(t, withLane(standard(func(w http.ResponseWriter, r *http.Request) {
 					if flush {
@@ -174,7 +175,7 @@ func TestTheContextEndsWhenTheClientLeaves(t *testing.T) {
 }
 
 func TestHijackGetsWhatTheClientSentMeanwhile(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := connect(t, withLane(standard(func(w http.ResponseWriter, _ *http.Request) {
 			time.Sleep(time.Second)
 			conn, buffered, _ := http.NewResponseController(w).Hijack()
@@ -191,7 +192,7 @@ func TestHijackGetsWhatTheClientSentMeanwhile(t *testing.T) {
 
 func TestShutdownLetsARequestFinishEvenInNetHTTP(t *testing.T) {
 	for _, flush := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			s := withLane(standard(func(w http.ResponseWriter, _ *http.Request) {
 				if time.Sleep(time.Minute); flush {
 					_ = http.NewResponseController(w).Flush()
@@ -224,7 +225,7 @@ func TestShutdownLetsARequestFinishEvenInNetHTTP(t *testing.T) {
 
 func TestShutdownLetsALateBodyArrive(t *testing.T) {
 	for range 100 { // a lost race would show only now and then
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			s := withLane(standard(describe))
 			c := connect(t, s)
 			must.Get(io.WriteString(c, strings.TrimSuffix(post, "body")))
@@ -239,7 +240,7 @@ func TestShutdownLetsALateBodyArrive(t *testing.T) {
 }
 
 func TestCloseFreesARequestThatNeedsNetHTTP(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		failure := make(chan error)
 		s := withLane(standard(func(w http.ResponseWriter, r *http.Request) {
 			<-r.Context().Done()
@@ -309,7 +310,7 @@ type starved struct{ *Server }
 func (s starved) Serve(l net.Listener) error { return s.Server.Serve(&scarce{l, 3}) }
 
 func TestAFailureToAcceptPasses(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := connect(t, starved{withLane(standard(describe))})
 		if c.send(get); !strings.HasPrefix(c.answer(), "200") {
 			t.Error("no answer")

@@ -8,8 +8,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func TestARequestWithTwoLengthsIsTheLastOnItsConnection(t *testing.T) {
@@ -27,7 +28,7 @@ func TestARequestWithTwoLengthsIsTheLastOnItsConnection(t *testing.T) {
 	} {
 		for _, requests := range [][]string{{last}, {last + next}, {chunked, sized, chunked, last + next}, {large, last + next}} {
 			for _, piece := range []int{1, 1 << 10} {
-				synctest.Test(t, func(t *testing.T) {
+				bubble.Test(t, func(t *testing.T) {
 					c := connect(t, withLane(standard(func(w http.ResponseWriter, r *http.Request) {
 						if r.URL.Query().Has("keep") {
 							w.Header().Set("Connection", "keep-alive")

@@ -5,14 +5,14 @@ import (
 	"net"
 	"net/http"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func TestBusyHTTP2ConnectionsMakeRoomForANewClient(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const most = 4
 		full := standard(func(http.ResponseWriter, *http.Request) {})
 		full.Protocols = new(http.Protocols)

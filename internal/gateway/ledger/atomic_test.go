@@ -5,13 +5,13 @@ import (
 	"context"
 	"errors"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/memory"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 // booking is an atomic request that has been claimed, and has written one record.
@@ -42,7 +42,7 @@ func (b *booking) Step(ctx context.Context, w kv.Write, step kv.Step) (kv.Answer
 }
 
 func withBooking(t *testing.T, test func(*testing.T, *booking)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		b := &booking{Store: memory.New(), t: t}
 		b.ledger = New(b, Retention{})
 		defer b.ledger.Close()

@@ -3,12 +3,12 @@ package ledger
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/memory"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 // bind returns the reservation, if there is one.
@@ -56,7 +56,7 @@ func (s *steppedStore) Swap(ctx context.Context, w kv.Write) (kv.Record, bool, e
 }
 
 func TestAQuickRouteDoesNotShortenTheBindingOfASlowOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const slow = 12 * time.Hour
 		book := New(memory.New(), Retention{})
 		defer book.Close()
@@ -68,7 +68,7 @@ func TestAQuickRouteDoesNotShortenTheBindingOfASlowOne(t *testing.T) {
 }
 
 func TestABindingOutlivesTheRecordOfItsLastCaller(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		store, ctx := memory.New(), t.Context()
 		book := New(store, Retention{})
 		defer book.Close()

@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/field"
@@ -16,6 +15,7 @@ import (
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/memory"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/transport/relay"
 )
 
@@ -186,7 +186,7 @@ func simulateEnding(t *testing.T, seed uint64, e ending) (first []byte, violatio
 	within := func(d time.Duration) time.Duration { return time.Duration(random.Int64N(int64(d))) }
 	work := 1 + within(6*time.Second)
 	var history keyHistory
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		shard := &outageShard{Store: memory.New(), seed: seed, began: time.Now(), down: 1 + within(work+time.Second)}
 		shard.back = shard.down + within(16*time.Second)
 		claim := func(l *Ledger) (*Attempt, Verdict, error) {
@@ -257,7 +257,7 @@ func TestSimulationCatchesAnAbortThatIsToldBeforeItIsStored(t *testing.T) {
 
 func TestAnAbortedKeyKeepsItsAnswerFromTheEndOfItsRequest(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		book := New(memory.New(), Retention{Answers: 2 * time.Second})
 		defer book.Close()
 		attempt, _, err := begin(t.Context(), book, Fingerprint{1})

@@ -15,12 +15,13 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 func TestADeedWaitsForItsEntryUnlessTheManagersAreAway(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var away atomic.Bool
 		var logged atomic.Int32
 		w := must.Get(NewWitness(t.Context(), slog.New(slog.DiscardHandler), t.TempDir(), func(context.Context, Report) error {
@@ -63,7 +64,7 @@ func adminCall(op uint16) rpc.OperatorCall {
 func nobodyLeads(context.Context, Report) error { return errors.New("no manager leads") }
 
 func TestUnloggedDeedsOutlastRestartsAndATornLine(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		dir := t.TempDir()
 		run := func(send func(context.Context, Report) error, ops ...uint16) {
 			life, stop := context.WithCancel(t.Context())
@@ -88,7 +89,7 @@ func TestUnloggedDeedsOutlastRestartsAndATornLine(t *testing.T) {
 }
 
 func TestADeedThatCanBeNeitherLoggedNorKeptIsRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		dir := filepath.Join(t.TempDir(), "absent")
 		w := must.Have(NewWitness(t.Context(), slog.New(slog.DiscardHandler), dir, nobodyLeads))(t)
 		for range 2 {

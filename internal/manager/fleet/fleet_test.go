@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -12,6 +11,7 @@ import (
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 const length = 10 * time.Second
@@ -21,8 +21,8 @@ type fixture struct {
 	*Fleet
 }
 
-func bubble(t *testing.T, expected []string, test func(fixture)) {
-	synctest.Test(t, func(t *testing.T) {
+func inBubble(t *testing.T, expected []string, test func(fixture)) {
+	bubble.Test(t, func(t *testing.T) {
 		f := fixture{t, New(length, expected, func() {})}
 		go f.Fleet.Run(t.Context())
 		test(f)
@@ -68,7 +68,7 @@ func (f fixture) after(d time.Duration, talking []*Link, want string) {
 }
 
 func TestSilence(t *testing.T) {
-	bubble(t, nil, func(f fixture) {
+	inBubble(t, nil, func(f fixture) {
 		a, b, c, d := f.join("a"), f.join("b"), f.join("c"), f.join("d")
 		f.after(time.Second, nil, "abcd")
 		if err := a.Tell(status("a", 1, "b", "c", "unknown")); err != nil {
@@ -84,13 +84,13 @@ func TestSilence(t *testing.T) {
 }
 
 func TestNewLeaderWaitsForTheFleet(t *testing.T) {
-	bubble(t, []string{"a", "b"}, func(f fixture) {
+	inBubble(t, []string{"a", "b"}, func(f fixture) {
 		f.join("a")
 		f.after(0, nil, "a partial")
 		f.join("b")
 		f.after(0, nil, "ab")
 	})
-	bubble(t, []string{"a", "b", "c"}, func(f fixture) {
+	inBubble(t, []string{"a", "b", "c"}, func(f fixture) {
 		f.after(3*length, nil, " partial")
 		a := f.join("a")
 		f.after(2500*time.Millisecond, []*Link{a}, "a partial")
@@ -101,7 +101,7 @@ func TestNewLeaderWaitsForTheFleet(t *testing.T) {
 }
 
 func TestLosingMostMachinesAtOnceIsDoubted(t *testing.T) {
-	bubble(t, nil, func(f fixture) {
+	inBubble(t, nil, func(f fixture) {
 		a := []*Link{f.join("a")}
 		f.join("b").Close()
 		f.after(length, a, "a")
@@ -125,7 +125,7 @@ func (f fixture) claims(address, boot string) bool {
 }
 
 func TestANameIsTakenOnlyFromANodeWithNoLease(t *testing.T) {
-	bubble(t, nil, func(f fixture) {
+	inBubble(t, nil, func(f fixture) {
 		old, b := f.join("a"), f.join("b")
 		leaseEnd := time.Now().Add(lease.Stretch(length))
 		f.after(time.Second, nil, "ab")
@@ -160,7 +160,7 @@ func TestOnlyARestartedNodeTakesItsNameAtOnce(t *testing.T) {
 			}
 		},
 	} {
-		bubble(t, []string{"a"}, func(f fixture) {
+		inBubble(t, []string{"a"}, func(f fixture) {
 			if disconnect(f); f.claims("elsewhere", "1") || f.claims("", "2") || !f.claims("", "1") {
 				f.Fatal("a twin was let in, or a restart kept out")
 			}
@@ -169,7 +169,7 @@ func TestOnlyARestartedNodeTakesItsNameAtOnce(t *testing.T) {
 }
 
 func TestOrdersAreDeltasUnlessAReplyWasLost(t *testing.T) {
-	bubble(t, nil, func(f fixture) {
+	inBubble(t, nil, func(f fixture) {
 		l, release := f.join("a"), &control.Release{}
 		var got []string
 		for stage, last := range []uint64{0, 2, 2} {

@@ -93,7 +93,7 @@ func TestAPatchThatDoesNotFitIsAnError(t *testing.T) {
 func TestALargeFleetsOrdersKeepAGap(t *testing.T) {
 	const machines = 500
 	const gap = machines * gapPerMachine
-	bubble(t, nil, func(f fixture) {
+	inBubble(t, nil, func(f fixture) {
 		l := f.Connect()
 		for i := range machines - 1 {
 			must.Pass(t, f.Connect().Tell(status(fmt.Sprint("other", i), 1)))

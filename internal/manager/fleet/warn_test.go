@@ -14,7 +14,7 @@ import (
 )
 
 func TestANodeIsWarnedOfLostWritesAndKeepsItsOrders(t *testing.T) {
-	bubble(t, []string{"a", "b"}, func(f fixture) {
+	inBubble(t, []string{"a", "b"}, func(f fixture) {
 		l, said, last := f.Connect(), status("a", 1), uint64(0)
 		warn := func(lost ...kv.ShardID) (got control.Orders) {
 			must.Pass(f.T, l.Tell(said))

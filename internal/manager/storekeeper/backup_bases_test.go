@@ -2,10 +2,10 @@ package storekeeper
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func TestAGenerationWaitsOnlyForABaseThatIsComing(t *testing.T) {
@@ -19,7 +19,7 @@ func TestAGenerationWaitsOnlyForABaseThatIsComing(t *testing.T) {
 		"has an earlier base":   {kv.BackupProgress{Generation: 1, Base: 1}, true, false},
 		"cannot use the target": {kv.BackupProgress{Generation: 8, Problem: "no space"}, false, false},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			k, in := new(Keeper), kv.Inspection{Settings: kv.Settings{Map: new(kv.Map), Generation: 7}, Backup: c.progress}
 			atFirst := k.baseIsComing(in)
 			time.Sleep(backupLate)

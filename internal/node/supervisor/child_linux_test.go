@@ -15,6 +15,7 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/blob"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -69,7 +70,7 @@ func TestWithNoBudgetGreenGetsOnlyASliceASecondUntilItsCut(t *testing.T) {
 		must.Pass(t, children[i].cmd.Start())
 		defer func() { _, _ = children[i].cmd.Process.Kill(), children[i].cmd.Wait() }()
 	}
-	synctest.Test(t, func(t *testing.T) { // its time stands still, except in Sleep
+	bubble.Test(t, func(t *testing.T) { // its time stands still, except in Sleep
 		expect := func(p *process, change int) {
 			t.Helper()
 			synctest.Wait()

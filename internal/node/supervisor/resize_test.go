@@ -4,12 +4,12 @@ import (
 	"os"
 	"os/exec"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/node/supervisor/budget"
 	"github.com/placewell/placewell/internal/node/supervisor/reserve"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func TestAStepOfMemoryWaitsForTheBudgetButNotForEver(t *testing.T) {
@@ -22,7 +22,7 @@ func TestAStepOfMemoryWaitsForTheBudgetButNotForEver(t *testing.T) {
 		"leaving":  {control.Standby, -8 << 20, leavingStop},
 		"draining": {control.Draining, 4 << 20, 0},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			p := &process{cmd: &exec.Cmd{Process: &os.Process{Pid: os.Getpid()}}, channel: &channel{}}
 			v := &version{ctx: t.Context(), orders: control.VersionOrders{Version: 1, Stage: c.stage, Release: &control.Release{}}}
 			v.slots = map[string]*slot{"main": {version: v, process: p, ctx: t.Context()}}

@@ -19,6 +19,7 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/replica/consensus"
 	"github.com/placewell/placewell/internal/replica/frame"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func options(fs vfs.FS) Options {
@@ -101,7 +102,7 @@ func TestAPartThatAPowerCutDamagedIsFetchedAgain(t *testing.T) {
 }
 
 func TestAnInstallationWaitsForReaders(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		source, db := open(t, vfs.NewMem()), open(t, vfs.NewMem())
 		fill(t, source, "new", 10, 9)
 		fill(t, db, "old", 10, 3)

@@ -3,7 +3,6 @@ package statedb
 import (
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/base/pace"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 type watchedFS struct {
@@ -42,7 +42,7 @@ func TestPebbleNamesItsFlushesAndCompactions(t *testing.T) {
 func TestFlushesAndCompactionsRestOnlyWhileTheyKeepUp(t *testing.T) {
 	const stint = 500 * time.Microsecond
 	db := open(t, vfs.NewMem())
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		for _, c := range []struct {
 			category  vfs.DiskWriteCategory
 			depth     int32

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,6 +14,7 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/replica/consensus"
 	"github.com/placewell/placewell/internal/replica/frame"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func newDisk(t *testing.T) *vfs.MemFS {
@@ -91,7 +91,7 @@ func TestPowerCuts(t *testing.T) {
 
 func TestOnlyAQuietLogIsTrimmedEarly(t *testing.T) {
 	for gap, quiet := range map[time.Duration]bool{3 * time.Second: true, 100 * time.Millisecond: false} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			disk := newDisk(t)
 			log, _, err := Open(disk, "/log", 16<<20, 0)
 			must.Pass(t, err)

@@ -5,8 +5,9 @@ import (
 	"errors"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 // admitted offers work every 10 ms for a time, while the shard answers with the given delays, and returns the share that may begin.
@@ -38,7 +39,7 @@ func TestWorkIsPacedOnlyByAStandingQueue(t *testing.T) {
 		"a delay that is far too long": {Critical, 8 * time.Second, steady(2 * time.Second), leastShare / 2, 2 * leastShare},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				m, p, quick := new(delayMeter), new(pacer), steady(2*time.Millisecond)
 				admitted(m, p, c.priority, 10*time.Second, quick)
 				admitted(m, p, c.priority, c.settle, c.delay)
@@ -68,7 +69,7 @@ func (s *pacedStore) Reserve(_ int, p Priority, limit time.Duration) (time.Durat
 func TestALateAnswerRefusesNoRequest(t *testing.T) {
 	for _, priority := range []Priority{Sheddable, Normal, Critical} {
 		for _, timeout := range []time.Duration{time.Second, time.Minute} {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				s := new(pacedStore)
 				var requests sync.WaitGroup
 				defer requests.Wait()
@@ -106,7 +107,7 @@ func (queuedStore) Reserve(_ int, _ Priority, limit time.Duration) (time.Duratio
 }
 
 func TestARequestWaitsForItsTurnsAtOnceAndKeepsMostOfItsTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		began := time.Now()
 		if err := Admit(t.Context(), queuedStore{}, Normal, Key{Name: "a"}, Key{Name: "b"}); err != nil || time.Since(began) != maxHold {
 			t.Errorf("two turns took %v, and gave %v", time.Since(began), err)

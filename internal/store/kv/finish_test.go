@@ -3,8 +3,9 @@ package kv
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 // A laggingStore has a shard for each slot, which finds every lock after that slot's delay.
@@ -27,7 +28,7 @@ func (s *laggingStore) Step(_ context.Context, w Write, step Step) (answer Answe
 }
 
 func TestASlowShardHoldsUpOnlyTheStagedCommitsThatNameIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := &laggingStore{delays: []time.Duration{0, time.Millisecond, 50 * time.Millisecond, time.Second}, decidedAt: map[uint64][]time.Time{}}
 		var locks []Lock
 		for slot := 1; slot < len(s.delays); slot++ {

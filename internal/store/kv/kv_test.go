@@ -6,11 +6,11 @@ import (
 	"reflect"
 	"slices"
 	"testing"
-	"testing/synctest"
 
 	"pgregory.net/rapid"
 
 	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -91,7 +91,7 @@ func TestATicketSettlesOnlyFinishedWrites(t *testing.T) {
 }
 
 func TestAClientWithoutAShardRefuses(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := NewClient(new(rpc.Dialer), 1)
 		defer c.Close()
 		if _, _, err := c.Swap(t.Context(), Write{Key: Key{Space: "s"}}); !errors.Is(err, ErrNoShards) ||

@@ -7,12 +7,12 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/testing/simnet"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
@@ -107,7 +107,7 @@ func TestAClientUsesOnlyTheServersOfItsNewestMap(t *testing.T) {
 // A change of path sends every write again, to the back of the same queue. So a client that kept changing would never reach its front.
 func TestAClientIsForwardedOnlyIfItsLeaderAnswersNoPing(t *testing.T) {
 	for _, cut := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			const queue = 5 * time.Second
 			credential := must.Have(must.Have(pki.NewAuthority())(t).Issue(pki.Store, "test"))(t)
 			network, addresses := simnet.New(1), []string{"leader:1", "follower:1"}

@@ -3,14 +3,14 @@ package memory
 import (
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func TestMemoryFreesWhatHasExpired(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		m := New()
 		for i := range 20_000 {
 			w := kv.Write{Key: kv.Key{Space: "s", Name: fmt.Sprint(i)}, Value: make([]byte, 100), Expiry: kv.Expiry{DeleteAfter: 1000 * time.Second}}

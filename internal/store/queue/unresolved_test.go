@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"testing"
-	"testing/synctest"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/memory"
 	"github.com/placewell/placewell/internal/store/queue"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 // decidedElsewhere is a shard that has not yet heard of the commit of a transaction, as after a move of slots.
@@ -68,7 +68,7 @@ func (s *busyQueue) Step(ctx context.Context, w kv.Write, step kv.Step) (kv.Answ
 }
 
 func TestAListingEndsThoughSendsKeepComing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		store := &busyQueue{Store: memory.New(), t: t}
 		for id := range uint64(kv.MaxLocks) {
 			send(t, store, kv.NewTxn(1, 1+id), kv.Instant(id), 1)
@@ -78,7 +78,7 @@ func TestAListingEndsThoughSendsKeepComing(t *testing.T) {
 }
 
 func TestAnOperatorFindsATaskWhoseCommitIsNotYetResolved(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		if dropped := must.Have(queue.Selection{Kind: "mail", State: queue.Waiting}.Drop(t.Context(), withUnresolvedSends(t)))(t); dropped != 1 {
 			t.Errorf("%d tasks were dropped", dropped)
 		}

@@ -5,12 +5,12 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 // lagFollowers has the first shard's commits take so long. It gets there in steps, since a sudden silence would cause an election.
@@ -125,7 +125,7 @@ func TestWaitsForAShardThatCommitsNothingCostTheOthersLittle(t *testing.T) {
 func TestALongWaitAsksSeldomAndItsDeadlockIsStillBrokenSoon(t *testing.T) {
 	t.Parallel()
 	for _, firstToWait := range []int{0, 1} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			s := newStore(t, 1, nearby)
 			time.Sleep(5 * time.Second) // The managers raise the rows' format.
 			ctx, client, servers := t.Context(), s.newBookingMachine("machine").process, s.shards[0]

@@ -11,12 +11,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/state/statetest"
 )
@@ -65,7 +65,7 @@ func TestLatencies(t *testing.T) {
 	} {
 		t.Run(load.name, func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, load.measure)
+			bubble.Test(t, load.measure)
 		})
 	}
 }

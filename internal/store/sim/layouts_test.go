@@ -7,12 +7,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/manage"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 // Each of these takes place during or around a change of the layout.
@@ -70,7 +70,7 @@ func TestLayouts(t *testing.T) {
 	for seed := first; seed < end; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				w, next := newWorld(t, uint64(seed)), layoutEpisodes[seed%len(layoutEpisodes)]
 				w.addShard()
 				for range episodesPerRun {

@@ -9,13 +9,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/anishathalye/porcupine"
 
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 // unseen is the output of an update whose outcome is unknown.
@@ -59,7 +59,7 @@ func TestPipelinedUpdatesAreLinearizable(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			var h dialHistory
-			synctest.Test(t, func(t *testing.T) { h.run(newStore(t, seed, 2*time.Millisecond)) })
+			bubble.Test(t, func(t *testing.T) { h.run(newStore(t, seed, 2*time.Millisecond)) })
 			if result := porcupine.CheckOperationsTimeout(dial, h.operations, time.Minute); result != porcupine.Ok || len(h.operations) < 500 {
 				t.Errorf("the check of %d updates gave %s", len(h.operations), result)
 			}

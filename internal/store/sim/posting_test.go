@@ -2,16 +2,16 @@ package sim
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func TestAClientThatOnlyPostsLeavesAPathThroughAFollower(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w, key := newStore(t, 0, nearby), kv.Key{Space: "posted"}
 		w.sever(fromOneMachine, w.leader(w.shards[0]), "machine-0")
 		client := w.txnClient("machine-0")

@@ -8,9 +8,8 @@ import (
 	"github.com/placewell/placewell/internal/base/clock"
 )
 
-// In Go 1.26 the timers of a synctest bubble share one context of the race detector,
-// which crashes if two threads use it at once. A run is also over ten times slower,
-// so by the real clock the servers would think that they had been paused.
+// Under the race detector the bubbles have one thread, so this has their tests run one at a time. A run is also
+// over ten times slower, so by the real clock the servers would think that they had been paused.
 func init() {
 	runtime.GOMAXPROCS(1)
 	clock.FollowPackageTime()

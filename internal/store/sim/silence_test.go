@@ -4,17 +4,17 @@ import (
 	"context"
 	"errors"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
 func TestAClientSendsNothingToServersThatHaveBeenSilentForTwoSeconds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := newStore(t, 1, nearby)
 		client := w.newClient(pki.Process, w.network.Join(t.Context(), "writer", w.latency))
 		client.SetMap(must.Have(w.operator().Stores(t.Context()))(w))

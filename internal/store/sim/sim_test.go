@@ -5,8 +5,9 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 var (
@@ -76,7 +77,7 @@ func TestProcedures(t *testing.T) {
 	for seed := first; seed < end; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { run(t, seed) })
+			bubble.Test(t, func(t *testing.T) { run(t, seed) })
 		})
 	}
 }

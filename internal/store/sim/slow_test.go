@@ -3,11 +3,11 @@ package sim
 import (
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -15,7 +15,7 @@ import (
 func TestASlowShardIsSentLittleButItsWrites(t *testing.T) {
 	t.Parallel()
 	for _, latency := range []time.Duration{15 * time.Millisecond, 40 * time.Millisecond} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			const writes = 100
 			w := newStore(t, 1, nearby)
 			distant := w.network.Join(w.Context(), "machine-0", latency)

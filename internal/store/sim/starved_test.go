@@ -9,13 +9,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
@@ -130,7 +130,7 @@ func eachStarvedSeedOf(t *testing.T, shards, runs int, run func(*starvedStore)) 
 	for seed := range uint64(runs) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { run(newStarvedStore(t, seed, shards)) })
+			bubble.Test(t, func(t *testing.T) { run(newStarvedStore(t, seed, shards)) })
 		})
 	}
 }
@@ -159,7 +159,7 @@ func TestAShardThatStallsHasNoCommitRepaired(t *testing.T) {
 	}
 	var wrong error
 	for seed := uint64(0); seed < uint64(*seeds) && wrong == nil; seed++ {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			s := newStarvedStore(t, seed, 2)
 			s.send(time.Second)
 			s.starve(0, 120*time.Millisecond)

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/agent/table"
@@ -20,6 +19,7 @@ import (
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/queue"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -163,7 +163,7 @@ func testTasks(t *testing.T, load taskLoad) {
 	for seed := range (*seeds + 7) / 8 {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { runTasks(t, seed, load) })
+			bubble.Test(t, func(t *testing.T) { runTasks(t, seed, load) })
 		})
 	}
 }

@@ -10,10 +10,10 @@ import (
 	"regexp"
 	"slices"
 	"testing"
-	"testing/synctest"
 
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/testing/mutant"
 )
 
@@ -100,7 +100,7 @@ func (a *actor) LikelyOwner(slot int) uint8 {
 
 func TestDeferredWritesInAnyOrder(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		commits := 0
 		for seed := range *schedules {
 			s := newScheduleOn(t, seed, []int{3, 3, 2, 1}[seed/16%4])

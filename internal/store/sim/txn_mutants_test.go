@@ -6,16 +6,16 @@ import (
 	"path/filepath"
 	"regexp"
 	"testing"
-	"testing/synctest"
 
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/testing/mutant"
 )
 
 // A record that is absent twice may have been there in between. Here one of the records is always there, and
 // a writer moves it away from each key just before the transaction looks. So no commit may say that all were absent.
 func TestAbsencesMustCoincide(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s, h := newSchedule(t, 0), new(txnHistory)
 		s.spawn(func(a *actor) {
 			_ = h.call(t.Context(), a, action{verb: "put", cell: 0, number: 1})

@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
@@ -19,6 +18,7 @@ import (
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/manage"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -148,7 +148,7 @@ func TestTransactionsThroughFaults(t *testing.T) {
 	for seed := range (*seeds + 3) / 4 {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { runTransactions(t, seed) })
+			bubble.Test(t, func(t *testing.T) { runTransactions(t, seed) })
 		})
 	}
 }
@@ -224,7 +224,7 @@ func TestOpenAndDecidedTransactionsSurvive(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { survive(t, c.procedure, c.open) })
+			bubble.Test(t, func(t *testing.T) { survive(t, c.procedure, c.open) })
 		})
 	}
 }
@@ -274,7 +274,7 @@ func (f slowToSeek) Seek(offset int64, whence int) (int64, error) {
 // The shards hunt in vain just before the locks arrive, and no client ever meets those.
 func TestRestoredLocksAreClearedWithNoClientsHelp(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w, s := newTxnStore(t, 0)
 		open := kv.NewTxn(0, 1)
 		must.Pass(w, open.Begin(w.Context(), s, kv.Writer{}))

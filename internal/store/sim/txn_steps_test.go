@@ -19,6 +19,7 @@ import (
 	"github.com/placewell/placewell/internal/store/engine"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/shard"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 var schedules = flag.Int("schedules", 2000, "how many orders of a few transactions' messages to try")
@@ -287,7 +288,7 @@ func (s *schedule) run(h *txnHistory) (commits int) {
 
 func TestTransactionsInAnyOrder(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		commits := 0
 		for seed := range *schedules {
 			commits += newSchedule(t, seed).run(&txnHistory{name: fmt.Sprint(seed)})
@@ -303,7 +304,7 @@ func TestTransactionsInAnyOrder(t *testing.T) {
 
 func TestASeedFixesItsSchedule(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		for seed := range 50 {
 			var runs [2]string
 			for i := range runs {

@@ -5,11 +5,11 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 // keepPutting writes one record in transaction after transaction, until ctx ends.
@@ -34,7 +34,7 @@ func TestASlowUpdateGetsItsTurnAmongTransactions(t *testing.T) {
 }
 
 func updateAmongTransactions(t *testing.T, betweenTries time.Duration, updates, triesEach int) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const rivals = 64
 		w := newStore(t, 1, nearby)
 		w.newGeneration()

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -17,6 +16,7 @@ import (
 	"github.com/placewell/placewell/internal/base/metrics/metricstest"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/replica"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -156,7 +156,7 @@ func TestAHalfReachableServerCostsOneShortWait(t *testing.T) {
 			t.Run(fmt.Sprint(name, "/seed=", seed), func(t *testing.T) {
 				t.Parallel()
 				var load *watchedLoad
-				synctest.Test(t, func(t *testing.T) {
+				bubble.Test(t, func(t *testing.T) {
 					w := newStore(t, seed, nearby)
 					group := w.shards[0]
 					time.Sleep(6 * time.Second) // A new leader is stood by for longer.
@@ -205,7 +205,7 @@ func TestAHalfReachableServerCostsOneShortWait(t *testing.T) {
 
 func TestAShortCutFromMachinesMovesNoLead(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := newStore(t, 1, nearby)
 		load, leader := w.startWatchedLoad(), w.leader(w.shards[0])
 		defer load.stop()

@@ -5,13 +5,13 @@ import (
 	"errors"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/memory"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 type sharded struct {
@@ -48,7 +48,7 @@ func timed(t *testing.T, store kv.Store, round uint64, v *visits) time.Duration 
 
 func TestAWalkResumesOnlyInItsOwnRound(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		store := memory.New()
 		whole := timed(t, store, 1, &visits{count: map[int]int{}, bad: -1})
 		for round, want := range map[uint64]time.Duration{1: whole / 2, 2: whole} {
@@ -67,7 +67,7 @@ func TestAWalkResumesOnlyInItsOwnRound(t *testing.T) {
 
 func TestAWalkComesBackToWhatItLeftUnfinished(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		store, v := memory.New(), &visits{count: map[int]int{}, bad: 1000}
 		for range 3 {
 			timed(t, store, 1, v)
@@ -80,7 +80,7 @@ func TestAWalkComesBackToWhatItLeftUnfinished(t *testing.T) {
 
 func TestAWalkGrowsWithTheShards(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		v := &visits{count: map[int]int{}, bad: -1}
 		if one, eight := timed(t, sharded{memory.New(), 1}, 1, v), timed(t, sharded{memory.New(), 8}, 1, v); eight > one/7 {
 			t.Errorf("one shard took %v, and eight %v", one, eight)
@@ -100,7 +100,7 @@ func (s full) Swap(ctx context.Context, w kv.Write) (kv.Record, bool, error) {
 
 func TestAFullDiskDoesNotSlowAWalk(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		v := &visits{count: map[int]int{}, bad: -1}
 		if usual, took := timed(t, memory.New(), 1, v), timed(t, full{memory.New()}, 1, v); took != usual {
 			t.Errorf("it took %v, and not %v", took, usual)

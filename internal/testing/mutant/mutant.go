@@ -3,6 +3,7 @@
 package mutant
 
 import (
+	"bytes"
 	"encoding/json"
 	"flag"
 	"os"
@@ -13,6 +14,9 @@ import (
 
 	"github.com/placewell/placewell/internal/base/must"
 )
+
+// limit bounds the tests of one mutant, so that one which loops is named before the whole run is out of time.
+const limit = "15m"
 
 var enabled = flag.Bool("mutants", false, "rebuild the tests over broken code, and require them to fail")
 
@@ -38,6 +42,10 @@ func Test(t *testing.T, file, right, wrong string, args ...string) []byte {
 	must.Pass(t, os.WriteFile(overlay, replace, 0o600))
 
 	// The tests are meant to fail, so the output matters and the exit status does not.
-	output, _ := exec.Command("go", append([]string{"test", "-vet=off", "-overlay", overlay, "."}, args...)...).CombinedOutput()
+	args = append([]string{"test", "-vet=off", "-timeout", limit, "-overlay", overlay, "."}, args...)
+	output, _ := exec.CommandContext(t.Context(), "go", args...).CombinedOutput()
+	if bytes.Contains(output, []byte("panic: test timed out")) {
+		t.Fatalf("the tests of this mutant ran for %s, which shows nothing", limit)
+	}
 	return output
 }

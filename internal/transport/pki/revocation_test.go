@@ -2,10 +2,10 @@ package pki
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 type closer struct{ closed bool }
@@ -45,12 +45,12 @@ func TestARevocationEndsOnlyEarlierGenerationsOfItsName(t *testing.T) {
 func TestACertificateSignedAtAWrongDateIsValidAtTheRightOne(t *testing.T) {
 	var authority *Authority
 	var early *Credential
-	synctest.Test(t, func(*testing.T) {
+	bubble.Test(t, func(*testing.T) {
 		authority = must.Get(NewAuthority())
 		time.Sleep(10 * day)
 		early = must.Get(authority.Issue(Node, "n"))
 	})
-	synctest.Test(t, func(t *testing.T) { // each bubble starts at the same date
+	bubble.Test(t, func(t *testing.T) { // each bubble starts at the same date
 		if !early.Valid() {
 			t.Error("it is not valid")
 		}

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/transport/buffer"
 )
 
@@ -84,7 +85,7 @@ func TestAnOversizedChunkIsNotWaitedFor(t *testing.T) {
 
 func TestAWaitingReadIsInterrupted(t *testing.T) {
 	for _, want := range []error{http.ErrBodyReadAfterClose, context.Canceled} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			silent, client := io.Pipe()

@@ -3,14 +3,14 @@ package rpc
 import (
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func TestAShutdownTellsManyCallersInTurn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		server := newServer(t, sleepy)
 		server.DrainOver = 2 * time.Second
 		var conns []*Conn

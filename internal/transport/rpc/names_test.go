@@ -6,14 +6,14 @@ import (
 	"net"
 	"net/netip"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func TestASlowNameServerDelaysOnlyTheFirstDials(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const lookupTime, patience = 5 * time.Second, 2 * time.Second
 		type answer struct {
 			ips []netip.Addr

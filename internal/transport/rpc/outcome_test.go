@@ -14,6 +14,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 // valve is the server's end of a pipe. While it is shut, the server is stalled.
@@ -74,7 +75,7 @@ func expect(t *testing.T, err, want error) {
 }
 
 func TestAStalledServerIsAvoidedButFailsNoCall(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		conn, v := throughValve(t, sleepy)
 		v.shutFor(5 * time.Second)
 		ended := startCall(t.Context(), conn, 0, nil)
@@ -90,7 +91,7 @@ func TestAStalledServerIsAvoidedButFailsNoCall(t *testing.T) {
 }
 
 func TestASlowHandlerIsNotSilenceAndAnIdleLinkIsSilent(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		conn, v := throughValve(t, sleepy)
 		ended := startCall(t.Context(), conn, 60_000, nil)
 		for range 590 {
@@ -108,7 +109,7 @@ func TestASlowHandlerIsNotSilenceAndAnIdleLinkIsSilent(t *testing.T) {
 }
 
 func TestOnlyWhatLeftIsUnknownWhenAServerStaysSilent(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		conn, v := throughValve(t, sleepy)
 		v.shutFor(time.Minute)
 		left := startCall(t.Context(), conn, 0, nil)
@@ -124,7 +125,7 @@ func TestOnlyWhatLeftIsUnknownWhenAServerStaysSilent(t *testing.T) {
 }
 
 func TestALargeRequestThatIsGivenUpIsRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var runs atomic.Int32
 		conn, v := throughValve(t, func(context.Context, uint16, []byte, []byte) ([]byte, error) {
 			runs.Add(1)
@@ -147,7 +148,7 @@ func TestALargeRequestThatIsGivenUpIsRefused(t *testing.T) {
 }
 
 func TestDeadlineAndCancellationReachTheHandler(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		saw := make(chan error, 1)
 		conn, _ := throughValve(t, func(ctx context.Context, _ uint16, _, _ []byte) ([]byte, error) {
 			child, cancel := context.WithCancel(ctx)
@@ -185,7 +186,7 @@ func TestAHandlersErrorKeepsItsTextAndOutcome(t *testing.T) {
 }
 
 func TestARetiredConnectionFinishesItsCalls(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		conn, _ := throughValve(t, sleepy)
 		ended := startCall(t.Context(), conn, 2000, nil)
 		conn.Retire()
@@ -196,7 +197,7 @@ func TestARetiredConnectionFinishesItsCalls(t *testing.T) {
 }
 
 func TestAnUnreadStreamStopsItsWriterAndNothingElse(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		wrote := make(chan int, 1)
 		conn, _ := throughValve(t, func(ctx context.Context, op uint16, _, _ []byte) ([]byte, error) {
 			if op == 1 {
@@ -216,7 +217,7 @@ func TestAnUnreadStreamStopsItsWriterAndNothingElse(t *testing.T) {
 }
 
 func TestQueuedCountsWaitsAtAnyDepthButNotWork(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		back, v := throughValve(t, sleepy)
 		front, _ := throughValve(t, func(ctx context.Context, _ uint16, _, _ []byte) ([]byte, error) {
 			for range 2 {

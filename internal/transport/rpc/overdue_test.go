@@ -2,12 +2,13 @@ package rpc
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func TestOverdueCallsDoNotFillAConnection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const limit = 100
 		s, id := new(session), uint32(0)
 		fill := func() (admitted int) {

@@ -3,11 +3,11 @@ package rpc
 import (
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func probing(t *testing.T) (*Conn, *valve) { return probingAt(t, newServer(t, sleepy)) }
@@ -23,7 +23,7 @@ func probingAt(t *testing.T, server *Server) (*Conn, *valve) {
 }
 
 func TestAProbeFindsAStalledServerLongBeforeItIsSuspect(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		conn, v := probing(t)
 		v.shutFor(5 * time.Second)
 		ended := startCall(t.Context(), conn, 0, nil)
@@ -40,7 +40,7 @@ func TestAProbeFindsAStalledServerLongBeforeItIsSuspect(t *testing.T) {
 }
 
 func TestAProbeBlamesNoSlowHandlerAndIsSentOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		conn, v := probing(t)
 		ended, before := startCall(t.Context(), conn, 6000, nil), v.received.Load()
 		for range 590 {
@@ -56,7 +56,7 @@ func TestAProbeBlamesNoSlowHandlerAndIsSentOnce(t *testing.T) {
 }
 
 func TestAShorterGiveUpCountsThePresentSilence(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		conn, v := probing(t)
 		v.shutFor(5 * time.Second)
 		began, ended := time.Now(), startCall(t.Context(), conn, 0, nil)
@@ -71,7 +71,7 @@ func TestAShorterGiveUpCountsThePresentSilence(t *testing.T) {
 }
 
 func TestADeferredReplyIsFetchedAfterOneProbe(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		server := newServer(t, sleepy)
 		server.Intercept("test", func(call Taken) bool {
 			if call.Op() == 0 {

@@ -7,12 +7,12 @@ import (
 	"net"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/release"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -63,7 +63,7 @@ func TestOnlyPatientEndsAwaitALateGreeting(t *testing.T) {
 	const pause = time.Hour
 	for _, late := range []string{"client", "server"} {
 		for _, patient := range []bool{false, true} {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				server, target := newServer(t, echo), testTarget
 				if server.Patient = patient; patient {
 					target.Patience.GiveUp = 2 * pause

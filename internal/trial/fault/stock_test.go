@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/trial/history"
 	"github.com/placewell/placewell/internal/trial/local"
 	"github.com/placewell/placewell/internal/trial/operator"
@@ -37,7 +37,7 @@ func unstarted(t *testing.T) *Injector {
 }
 
 func TestEveryMachineIsCutOffWhileTheManagersHaveNoMajority(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		in := unstarted(t)
 		for _, step := range []func(){
 			func() { in.change(in.Cluster.Managers[:2], func(s *state) { s.down++ }) },
@@ -78,7 +78,7 @@ func TestOnlyLastingLossesExcuseRecovery(t *testing.T) {
 }
 
 func TestOnlyALostMinorityIsTolerated(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		in := unstarted(t)
 		c := in.Cluster
 		for _, step := range []struct {

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/trial/history"
 	"github.com/placewell/placewell/internal/trial/workload"
 )
@@ -51,7 +51,7 @@ func (c *cluster) run(ctx context.Context, args ...string) ([]byte, error) {
 }
 
 func TestCommandsKeepTheirOrderAndLearnTheirVersions(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := &workload.Workload{Events: []workload.Event{
 			{AtS: 1, Do: workload.Rollout, Schema: workload.Same}, {AtS: 1, Do: workload.Rollout, Schema: workload.Breaking},
 			{AtS: 20, Do: workload.Rollback}, {AtS: 30, Do: workload.Rollout, Schema: workload.Same},

@@ -7,14 +7,15 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func TestAFlawStrikesItsShareOfRequestsInItsOwnWay(t *testing.T) {
 	const requests = 2000
 	for _, how := range []string{Fails, WrongAnswers, WrongWrites, Slow} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			seen, flaw := map[string]int{}, &Flaw{How: how, Percent: 10, Factor: 2}
 			m := &Method{Build: &Build{}, Wait: time.Second, Flaw: flaw, State: &State{
 				Do:      func(context.Context, string) (int64, error) { return 0, nil },
@@ -41,7 +42,7 @@ func TestAFlawStrikesItsShareOfRequestsInItsOwnWay(t *testing.T) {
 }
 
 func TestOnlyAKeysFirstRunMissesItsCache(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		m, began := &Method{Build: &Build{}, Miss: time.Second}, time.Now()
 		for _, key := range []int64{1, 2, 1, 2, 1} {
 			if _, err := m.Enter(t.Context(), key, "x"); err != nil {

@@ -10,8 +10,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/trial/synth"
 	"github.com/placewell/placewell/internal/trial/wiring"
 	"github.com/placewell/placewell/internal/trial/workload"
@@ -36,7 +36,7 @@ func zero(*workload.State) func(context.Context, string) (int64, error) {
 
 func TestMethodsGiveTheExpectedAnswersAndLogEachRun(t *testing.T) {
 	for _, file := range []string{larkspur, odd} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			w, dir, runs := load(t, file), t.TempDir(), 0
 			methods := wiring.Methods(w, &synth.Build{Label: "b7", Audit: &synth.Audit{Dir: dir}}, wiring.Framework{Counter: zero})
 			for n := range 120 {

@@ -5,8 +5,9 @@ import (
 	"math"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 // machine has one core, and steady traffic that a test may change between phases.
@@ -76,7 +77,7 @@ func expect(t *testing.T, what string, got, want float64) {
 
 func TestAllWorkSharesATenthOfTheSpareCPUHoweverLongItLasts(t *testing.T) {
 	for busy, want := range map[float64]float64{0.4: 0.06, 0.7: 0.03, 0.95: leastShare} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			m := newMachine(busy, 20*time.Millisecond)
 			expect(t, "at first", m.work(1, 2*time.Minute), want)
 			expect(t, "with three jobs, later", m.work(3, time.Minute), want)
@@ -88,7 +89,7 @@ func TestAllWorkSharesATenthOfTheSpareCPUHoweverLongItLasts(t *testing.T) {
 }
 
 func TestWorkThatMostlySleepsIsNotSlowed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		m := newMachine(0.7, 20*time.Millisecond)
 		for range 20 {
 			m.Spend(2 * time.Millisecond)
@@ -104,7 +105,7 @@ func TestWorkThatMostlySleepsIsNotSlowed(t *testing.T) {
 }
 
 func TestAStartGetsMoreAndTheIdleClassMoreStillUntilRequestsQueue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		m := newMachine(0.7, 20*time.Millisecond)
 		m.starting = true
 		expect(t, "for a start", m.work(1, time.Minute), 0.06)
@@ -139,7 +140,7 @@ func TestAMachineThatItsHypervisorStallsIsOverloadedOnlyIfItIsFull(t *testing.T)
 }
 
 func TestWorkGivesWayToAQueueUntilThatIsUsual(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		m := newMachine(0.7, 20*time.Millisecond)
 		m.queued *= 3
 		m.work(1, time.Second)
@@ -154,7 +155,7 @@ func TestOnlyUrgentWorkGoesOnInAnOverload(t *testing.T) {
 		"requests are held back": func(m *machine) { m.held = true },
 		"they queue for long":    func(m *machine) { m.queued = 400 * time.Millisecond },
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			m := newMachine(0.9, 20*time.Millisecond)
 			overload(m)
 			m.work(1, 2*time.Second)
@@ -173,7 +174,7 @@ func TestOnlyUrgentWorkGoesOnInAnOverload(t *testing.T) {
 }
 
 func TestIdleCoresAreUsedEvenIfRequestsAreStuck(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		m := newMachine(0.02, time.Millisecond)
 		m.held, m.queued = true, time.Second
 		m.work(1, 5*time.Second)
@@ -182,7 +183,7 @@ func TestIdleCoresAreUsedEvenIfRequestsAreStuck(t *testing.T) {
 }
 
 func TestAMachineWithNoRequestsHasNoLimit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		m := newMachine(0.7, 20*time.Millisecond)
 		m.rate = 0
 		m.work(1, 5*time.Second)
@@ -207,7 +208,7 @@ func TestNodesOnOneHostShareItsSpareCPU(t *testing.T) {
 }
 
 func TestWorkGetsTheCPUThatTheBalancerFrees(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		m := newMachine(0.7, 20*time.Millisecond)
 		m.work(1, 5*time.Second)
 		m.busy = 0.6
@@ -219,7 +220,7 @@ func TestWorkGetsTheCPUThatTheBalancerFrees(t *testing.T) {
 		}
 		expect(t, "in the next rollout", m.work(1, time.Minute), 0.04)
 	})
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		m := newMachine(0.9, 20*time.Millisecond)
 		m.work(1, 5*time.Second)
 		m.busy = 0.75
@@ -228,7 +229,7 @@ func TestWorkGetsTheCPUThatTheBalancerFrees(t *testing.T) {
 }
 
 func TestIdleCPUDoesNotSufficeForWorkThatUsesItUp(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		m := newMachine(0.8, 20*time.Millisecond)
 		m.work(1, 10*time.Second)
 		paced := m.IdleSuffices()

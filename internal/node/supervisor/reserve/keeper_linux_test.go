@@ -8,13 +8,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/node/supervisor/budget"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 // discardable returns the resident bytes of this process that the kernel may drop with no I/O.
@@ -77,7 +77,7 @@ func TestDiscardedBlocksAreReplaced(t *testing.T) {
 }
 
 func TestOnlyFreshPagesAreTakenOnAnOverloadedMachine(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		k := New(Config{Budget: budget.New(1, 1, func() budget.Sample { return budget.Sample{Held: true} })})
 		time.Sleep(time.Minute)
 		b := must.Get(mapBlocks(blockSize))

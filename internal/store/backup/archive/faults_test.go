@@ -17,6 +17,7 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/manage"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 // A faulty place asks fault before each call, and about each name of a listing, which an error leaves out.
@@ -150,9 +151,8 @@ func TestAnAuditFindsWhateverARestoreOfTheLastInstantWouldMiss(t *testing.T) {
 }
 
 func TestNoCallToATargetHangs(t *testing.T) {
-	t.Parallel()
 	for _, kind := range []string{"put", "get", "list", "remove"} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			h, own, ended := inDirectory(t), chainOf(0, 1), make(chan struct{})
 			defer synctest.Wait()
 			defer close(ended)
