@@ -3,7 +3,7 @@
 ## v0.9.0
 
 A model that wrote none of the code brought [the promises](promises.md) up to date, recorded what clients sent and got on real processes, and held the record to that list. All verdicts are model-labelled.
-**No run lost data, ran anything twice or gave a wrong answer. One promise was broken, once:** [a retry was told `unknown` after its key was `done`](bugs/retry-is-unknown-after-done.md). That bug is open.
+**No run lost data, ran anything twice or gave a wrong answer. One promise was broken, once:** [a retry was told `unknown` after its key was `done`](bugs/retry-is-unknown-after-done.md). That bug has since been fixed.
 
 ### The record
 

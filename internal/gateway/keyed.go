@@ -93,6 +93,9 @@ func (q *request) tryKeyed() (answered bool) {
 	began := q.now()
 	found, err := id.locate(&q.life, timeout)
 	claiming := time.Since(began)
+	if errors.Is(err, ledger.ErrUntraced) {
+		q.withholdOutcome(err)
+	}
 	if err != nil {
 		book.Release(found.reservation)
 		q.queued, q.measured = claiming, true
@@ -156,7 +159,7 @@ func (q *request) replay(found hop) {
 	if !q.gateway.leased(q.version) {
 		problem := errNoRight
 		if q.overlap.forwarded {
-			problem = errUnknown
+			problem, q.namesVersion = errUnknown, true // The version tells a client that the ledger may know more.
 		}
 		q.tell(problem)
 		return
@@ -177,6 +180,8 @@ func (q *request) replay(found hop) {
 		q.tell(errNoAnswer)
 	case !q.acceptsEncoding(answer.Header):
 		q.tell(errOtherEncoding)
+	case !q.overlap.forwarded && q.losesTrailer(&answer):
+		q.tell(errReplayLosesTrailers)
 	default:
 		if answer.Outcome == relay.Done {
 			q.w.Header().Set(HeadDigestHeader, headDigest(answer.Status, answer.Header))

@@ -3,11 +3,14 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net/http"
 	"sync/atomic"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/gateway/ledger"
+	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -81,10 +84,7 @@ func (q *claimRecipient) Receive(uint64) {
 	}
 }
 
-// lastLookTimeout bounds the search for a stored answer, once a process has given none.
-const lastLookTimeout = time.Second
-
-// claim is Ledger.Claim, but the request may have been forwarded by the time that it returns.
+// claim is Ledger.Claim, but the request may have been forwarded by the time that it returns. So the error may be ledger.ErrUntraced.
 func (id *identity) claim(ctx context.Context, key kv.Key, fingerprint ledger.Fingerprint, timeout time.Duration) (*ledger.Attempt, ledger.Verdict, error) {
 	book := id.gateway.ledger
 	attempt := book.NewAttempt(key, fingerprint, timeout)
@@ -94,18 +94,24 @@ func (id *identity) claim(ctx context.Context, key kv.Key, fingerprint ledger.Fi
 	if !id.mayOverlap(ctx) || !id.forwardEarly(attempt) {
 		return book.ClaimFor(ctx, attempt)
 	}
-	if id.overlap.err != nil && id.stream == nil {
-		// The process was lost, perhaps while it waited for a claim that had no hope.
-		// That may have taken all of the request's time, as may a pause of this node.
-		ctx, cancel := context.WithTimeout(context.Background(), lastLookTimeout)
-		defer cancel()
-		found, err := book.Look(ctx, key, fingerprint)
-		if err == nil && (found.Standing == ledger.Answered || found.Standing == ledger.Mismatch) {
-			id.overlap.forwarded = attempt.Wrote(found)
-			return nil, found, nil
-		}
+	if id.overlap.err == nil || id.stream != nil {
+		return attempt, ledger.Verdict{Standing: ledger.Claimed}, nil
 	}
-	return attempt, ledger.Verdict{Standing: ledger.Claimed}, nil
+	// The process was lost, perhaps while it waited for a claim that had no hope.
+	found, own, err := book.Trace(attempt)
+	if id.overlap.forwarded = own; found.Standing != ledger.Claimed {
+		attempt = nil
+	}
+	return attempt, found, err
+}
+
+// withholdOutcome breaks the connection or stream of a request whose key the gateway could not trace. It may be a first
+// attempt that has run, so it cannot be refused. It may be the retry of one that was done, so it cannot be called unknown.
+func (q *request) withholdOutcome(cause error) {
+	cause = fmt.Errorf("%w; %w", q.overlap.err, cause)
+	q.gateway.warn(q.r, unknown, cause)
+	q.record(unknown, "the connection was broken with no outcome: "+cause.Error(), route.MachineOf(cause))
+	panic(http.ErrAbortHandler)
 }
 
 func (id *identity) mayOverlap(ctx context.Context) bool {

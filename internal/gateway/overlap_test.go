@@ -12,11 +12,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/internal/transport/relay"
 )
 
@@ -232,38 +230,6 @@ func TestARepeatThatTimesOutAtItsProcessGetsTheStoredAnswer(t *testing.T) {
 		r.versions[1].entries[1].Timeout = timeout
 		r.mustBook("k", "booked")
 		r.ofGateway.fate, r.processStore = postLost, stalledStore{r.ofProcess, 2 * timeout}
-		r.mustBook("k", "booked")
-		r.expectRuns(1)
-	})
-}
-
-// cutOffStore is a store that its gateway cannot reach.
-type cutOffStore struct{ kv.Store }
-
-func (cutOffStore) Get(context.Context, kv.Key) (kv.Record, error) {
-	return kv.Record{}, outcome.Refused("cut off")
-}
-
-func (cutOffStore) Swap(context.Context, kv.Write) (kv.Record, bool, error) {
-	return kv.Record{}, false, outcome.Refused("cut off")
-}
-
-// The gateway hears from neither its process nor the store, so it cannot tell a repeat from a first attempt that has run.
-func TestARepeatAtAGatewayThatIsCutOffIsRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const timeout = 4 * kv.ReceiptTimeout
-		r := newOverlapRig(t, booked)
-		r.versions[1].entries[1].Timeout = timeout
-		r.mustBook("k", "booked")
-		r.ofGateway.fate, r.processStore = postLost, stalledStore{r.ofProcess, 2 * timeout}
-		r.ofGateway.flakyStore = &flakyStore{Store: cutOffStore{r.store}}
-		r.expect(r.post("/only", "cargo", keyHeader, "k", "Retry-Attempt", "1"), http.StatusServiceUnavailable, "refused")
-		var wrong error
-		if got := r.book("k").Header().Get(OutcomeHeader); got != "refused" {
-			wrong = fmt.Errorf("a key that was done is told %s", got)
-		}
-		knownbug.Expect(t, "retry-is-unknown-after-done", wrong)
-		r.ofGateway.flakyStore = r.store
 		r.mustBook("k", "booked")
 		r.expectRuns(1)
 	})

@@ -34,3 +34,11 @@ func TestNoResponseEndsCleanlyWithoutItsTrailers(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyThatWasDoneIsNotUnknownBehindAProxyThatDropsTrailers(t *testing.T) {
+	r := newRig(t, func(w http.ResponseWriter, _ *http.Request) { w.Header().Set(http.TrailerPrefix+"Sum", "1") })
+	r.expect(r.post("/only", "", keyHeader, "k"), http.StatusOK, "done")
+	r.expect(r.post("/only", "", keyHeader, "k", dropsTrailersHeader, "true"), http.StatusNotAcceptable, "refused")
+	r.expect(r.post("/only", "", keyHeader, "k"), http.StatusOK, "done")
+	r.expectRuns(1)
+}

@@ -2,9 +2,13 @@ package ledger
 
 import (
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/field"
+	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
@@ -57,6 +61,49 @@ func (l *Ledger) PostClaim(a *Attempt, process uint64, ifLost kv.Recipient) (pos
 func (l *Ledger) EndPostedClaim(a *Attempt, revision uint64) (lost bool) {
 	a.revision, a.placed = revision, l.poster.Inbox().Forget(a.claimTag())
 	return !a.placed
+}
+
+// ErrUntraced says that a posted claim may have won, and may as well have met a final answer. No outcome is true of both.
+var ErrUntraced = errors.New("the store did not say whose the idempotency key is")
+
+// lookTimeout bounds the search for an answer, which may wait for a staged commit.
+const lookTimeout = time.Second
+
+// Trace learns what became of a posted claim of which the process has told nothing. That may have taken all of the
+// request's time, so it has its own. Own says that the request may have run. The standing is Claimed if the attempt
+// must still be ended. An error is ErrUntraced, or else a refusal.
+func (l *Ledger) Trace(a *Attempt) (_ Verdict, own bool, _ error) {
+	holder, err := l.holderOf(a)
+	if err != nil {
+		return Verdict{}, true, fmt.Errorf("%w: %s", ErrUntraced, err.Error())
+	}
+	if holder.Standing == Free { // The claim may yet land.
+		return Verdict{Standing: Claimed}, true, nil
+	}
+	ctx := l.newWriteContext(&l.life, lookTimeout)
+	defer ctx.finish()
+	found, err := l.Look(ctx, a.key, a.goal.fingerprint)
+	switch own = a.Wrote(holder); {
+	case own && (err != nil || found.Standing != Answered && found.Standing != Mismatch):
+		return Verdict{Standing: Claimed}, true, nil
+	case err != nil:
+		return Verdict{}, false, outcome.Refused("read the idempotency key: %s", err.Error())
+	case found.Standing == Free:
+		return Verdict{}, false, outcome.Refused("another attempt has just given up the idempotency key")
+	}
+	return found, own, nil
+}
+
+// holderOf reads whose an attempt's key is. No commit changes that, so it waits for none.
+func (l *Ledger) holderOf(a *Attempt) (Verdict, error) {
+	ctx := l.newWriteContext(&l.life, storeRetryTimeout)
+	defer ctx.finish()
+	for backoff := newBackoff(); ; {
+		r, err := kv.Peek(ctx, l.store, a.key)
+		if err == nil || !sleep.For(ctx, backoff.Next()) {
+			return judge(r, a.goal.fingerprint), err
+		}
+	}
 }
 
 // AwaitAnswer reports whether the answer that a process has posted is durable. If not, Settle must follow.
