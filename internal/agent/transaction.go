@@ -112,10 +112,14 @@ func (w *response) decide(ctx context.Context, result relay.Result, end *ending)
 	}
 	if result.Outcome != relay.Done {
 		end.err = cmp.Or(end.err, err, end.late, outcome.ErrUnknown)
-		if !keyed {
-			_ = s.txn.Abort(end.err) // The cause is known.
-		}
 		retryable := result.Retryable || result.Outcome == relay.Unknown || outcome.Retryable(err)
+		if !keyed && retryable {
+			_ = s.txn.Abort(end.err) // The cause is known.
+		} else if !keyed {
+			if err := s.txn.Commit(ctx, kv.Writer(a.authorOf(s.request.handler)), false); outcome.Retryable(err) {
+				end.err, retryable = errors.Join(err, end.err), true
+			}
+		}
 		return relay.Result{Outcome: relay.Aborted, Retryable: retryable, Cause: a.cause(end.err)}
 	}
 	if !keyed {

@@ -49,22 +49,26 @@ func (id *identity) decide(err error) error {
 		result = q.abortedBy(err, true)
 	case len(q.reply.Encoded) > ledger.MaxAnswer:
 		result = q.abortedBy(errLongAnswer, false)
+	}
+	switch {
 	case result.Outcome == relay.Done:
 		q.attempt.Process = q.putAgain
 		err = book.Commit(q.attempt, q.reply.Decision, q.version.number, q.reply.Encoded, id.links(q.reply.Encoded)...)
-		if errors.Is(err, ledger.ErrWriteFailed) {
-			result = q.abortedBy(err, false)
-			break
+		if err == nil {
+			return nil
 		}
-		if !errors.Is(err, outcome.ErrAborted) {
-			return err
-		}
-		q.reply.Answer = relay.Answer{Result: q.abortedBy(err, true)}
-		return nil
+	case result.Retryable:
+		result.Outcome = relay.Aborted
+		err = book.Abort(q.attempt, q.reply.Decision, q.version.number, (&relay.Answer{Result: result}).Append(nil))
+	default:
+		result.Outcome = relay.Aborted
+		err = book.Fail(q.attempt, q.reply.Decision, q.version.number, result.Cause)
 	}
-	result.Outcome = relay.Aborted
+	if final := errors.Is(err, ledger.ErrWriteFailed); final || errors.Is(err, outcome.ErrAborted) {
+		result, err = q.abortedBy(err, !final), nil
+	}
 	q.reply.Answer = relay.Answer{Result: result}
-	return book.Abort(q.attempt, q.reply.Decision, q.version.number, q.reply.Append(nil))
+	return err
 }
 
 // putAgain is the request's ledger.Caller.

@@ -106,3 +106,24 @@ func TestAGatewayCommitsDeferredWritesThatWereNotPosted(t *testing.T) {
 		r.wantCounters(1)
 	})
 }
+
+// A refillingStore gives to a counter as soon as a take from it has fallen short.
+type refillingStore struct{ kv.Store }
+
+func (s refillingStore) Step(ctx context.Context, w kv.Write, step kv.Step) (kv.Answer, error) {
+	answer, err := s.Store.Step(ctx, w, step)
+	if err == nil && step.Kind == kv.StepTake && answer.Status != kv.OK {
+		err = kv.Txn{}.Give(ctx, s.Store, kv.Writer{}, w.Key, 1)
+	}
+	return answer, err
+}
+
+func TestAShortageThatHasEndedByTheCommitIsAConflict(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newLegRig(t, kv.StepTake, [2]postFate{})
+		r.store.Store = refillingStore{r.store.Store}
+		for range 2 {
+			r.expect(r.book("k"), http.StatusConflict, abortedOutcome, RetryableHeader, "true")
+		}
+	})
+}

@@ -71,48 +71,46 @@ func (s *Scope) Commit(ctx context.Context, by kv.Writer, succeeded bool) error 
 		s.Prepare(by)
 	}
 	d, failure := s.Decision(succeeded)
-	if d.Writer = by; succeeded && failure == nil && d.NeedsFinish(s.store.Store) {
-		switch committed, err := s.finish(ctx, &d); {
-		case committed:
-			return nil
-		case errors.Is(err, outcome.ErrUnknown):
-			return fmt.Errorf("committing the transaction: %w", err)
-		case err != nil:
-			return aborted(err)
-		}
-		d, failure = s.Decision(true)
-	}
-	begun, broken := s.standing()
-	if !begun {
-		return failure
-	}
-	if broken != nil {
+	switch begun, broken := s.standing(); {
+	case broken != nil:
 		return s.Abort(broken)
-	}
-	// A failure is something that the body has found, such as a shortage, so its reads are checked too.
-	d.Writer, d.Discard = by, d.Discard || failure != nil
-	switch err := s.id.Commit(ctx, &s.store, d); {
-	case err == nil:
+	case !begun && len(d.Deferred) == 0:
 		return failure
-	case errors.Is(err, outcome.ErrUnknown) && !d.Discard:
+	}
+	var broken error
+	d.Writer = by
+	e := kv.Ending{Decision: d, Failure: failure, Finish: s.finish}
+	e.Make = func(ctx context.Context, d *kv.Decision, missing []kv.Rider) (failure, _ error) {
+		s.makeMissing(ctx, missing)
+		*d, failure = s.Decision(true)
+		d.Writer = by
+		_, broken = s.standing()
+		return failure, broken
+	}
+	switch err := s.id.End(ctx, &s.store, &e); {
+	case err == nil:
+		return e.Failure
+	case broken != nil:
+		return s.Abort(broken)
+	case errors.Is(err, outcome.ErrUnknown) && !e.Discard:
 		return fmt.Errorf("committing the transaction: %w", err)
 	default:
 		return aborted(err)
 	}
 }
 
-// finish tries to commit with the deferred writes. Unless it does so or fails, it makes them as ordinary ones.
-func (s *Scope) finish(ctx context.Context, d *kv.Decision) (committed bool, err error) {
-	missing := d.Deferred
-	begun, _ := s.standing()
-	if !begun && kv.ShareAShard(s.store.Store, d.Deferred) {
-		committed, err = kv.ApplyAtOnce(ctx, &s.store, d.Writer, d.Deferred)
+// finish is the scope's kv.Ending.Finish. The writes of a transaction that has not begun may need no decision.
+func (s *Scope) finish(ctx context.Context, store kv.Store, d *kv.Decision) (committed bool, missing []kv.Rider, err error) {
+	if begun, _ := s.standing(); !begun && kv.ShareAShard(store, d.Deferred) {
+		committed, err = kv.ApplyAtOnce(ctx, store, d.Writer, d.Deferred)
 	} else if s.begin(ctx, d.Writer) == nil {
-		committed, missing, err = s.id.Finish(ctx, &s.store, d)
+		return s.id.Finish(ctx, store, d)
 	}
-	if committed || err != nil {
-		return committed, err
-	}
+	return committed, d.Deferred, err
+}
+
+// makeMissing makes some deferred writes as ordinary ones. The others have landed.
+func (s *Scope) makeMissing(ctx context.Context, missing []kv.Rider) {
 	s.mu.Lock()
 	s.release(func(w *deferredWrite) bool {
 		return slices.ContainsFunc(missing, func(r kv.Rider) bool { return r.Key == w.Key })
@@ -123,7 +121,6 @@ func (s *Scope) finish(ctx context.Context, d *kv.Decision) (committed bool, err
 	s.deferred = nil
 	s.mu.Unlock()
 	_ = s.await(ctx, true) // The reason stays in the branch.
-	return false, nil
 }
 
 // Abort ends a transaction that New started, and frees its locks. It returns why the transaction is broken.

@@ -28,6 +28,9 @@ func (s *queuedStore) Step(ctx context.Context, w kv.Write, step kv.Step) (kv.An
 // LikelyOwner implements kv.Locator.
 func (s *queuedStore) LikelyOwner(slot int) uint8 { return kv.LikelyOwner(s.Store, slot) }
 
+// MayDefer implements kv.Deferrer.
+func (s *queuedStore) MayDefer() bool { return kv.MayDefer(s.Store) }
+
 // A key has a queue if so many of a process's steps have waited for it in one window, and for so long in all.
 const (
 	queueWindow = 5 * time.Second

@@ -77,6 +77,19 @@ var endings = []struct {
 	{"refusal after a conflict", "aborted 409", 0, func(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, fmt.Sprint(conflict(r.Context())), http.StatusNotFound)
 	}},
+	{"shortage after a conflict", "aborted 409", 0, func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprint(w, conflict(r.Context()), space.TakeOrAbort(r.Context(), "empty", 1))
+	}},
+	{"seen shortage after a conflict", "aborted 409", 0, func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprint(w, conflict(r.Context()), space.TakeOrAbort(r.Context(), "empty", 1), state.Flush(r.Context()))
+	}},
+	{"Fail after a conflict", "aborted 409", 0, func(w http.ResponseWriter, r *http.Request) {
+		placewell.Fail(w, r, errors.Join(errOwn, conflict(r.Context())))
+	}},
+	{"panic after a conflict", "aborted 409", 0, func(_ http.ResponseWriter, r *http.Request) {
+		_ = conflict(r.Context())
+		panic(http.ErrAbortHandler)
+	}},
 	{"long body", "aborted 500", 0, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, 256<<10+1)) }},
 	{"hijack", "done 200 true", 1, func(w http.ResponseWriter, _ *http.Request) {
 		_, _, err := http.NewResponseController(w).Hijack()

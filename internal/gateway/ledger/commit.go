@@ -10,9 +10,10 @@ import (
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/relay"
 )
 
-// MakeAtomic has the claim of a new attempt begin a transaction. The caller must then end the attempt with Commit, Abort or Release.
+// MakeAtomic has the claim of a new attempt begin a transaction. The caller must then end the attempt with Commit, Fail, Abort or Release.
 func (a *Attempt) MakeAtomic() {
 	a.goal.attempt |= 1
 	a.goal.number, a.goal.answer = uint64(kv.MaxTxnTime), abortedAnswer
@@ -24,7 +25,7 @@ func (a *Attempt) MakeAtomic() {
 // clock stands still while the shard is down. So what a key has been told never goes back, whatever any clock says.
 
 // Commit is Settle for an atomic attempt. It stores the answer in the write that decides the
-// transaction. An error matches either outcome.ErrAborted or outcome.ErrUnknown, or else ErrWriteFailed, and Abort must then follow.
+// transaction. An error matches either outcome.ErrAborted or outcome.ErrUnknown, or else ErrWriteFailed, and is then stored as Fail stores a cause.
 func (l *Ledger) Commit(a *Attempt, decision []byte, version uint64, answer []byte, links ...Digest) error {
 	ctx := l.newWriteContext(&l.life, storeRetryTimeout)
 	defer ctx.finish()
@@ -40,10 +41,37 @@ func (l *Ledger) Commit(a *Attempt, decision []byte, version uint64, answer []by
 			return nil
 		}
 	}
-	if err = l.commit(ctx, a, &d); err == nil || errors.Is(err, ErrWriteFailed) {
+	e := kv.Ending{Decision: d}
+	if err := l.end(ctx, a, &e); err != nil {
 		return err
 	}
-	return l.learnDecision(ctx, a, d.Keys, err)
+	return e.Failure
+}
+
+// Fail ends an atomic attempt that a new key would not help, and stores an answer that says so. That holds only if
+// its reads do. Otherwise the error matches outcome.ErrAborted, and the claim's own answer stands. Any other matches outcome.ErrUnknown.
+func (l *Ledger) Fail(a *Attempt, decision []byte, version uint64, cause string) error {
+	ctx := l.newWriteContext(&l.life, storeRetryTimeout)
+	defer ctx.finish()
+	d, _ := parseDecision(l.store, decision) // A request that failed before its handler has none.
+	d.Version = version
+	return l.end(ctx, a, &kv.Ending{Decision: d, Failure: errors.New(cause)})
+}
+
+// end is kv.Txn.End for an attempt. It returns nil once the store has the answer, or the failure's.
+func (l *Ledger) end(ctx context.Context, a *Attempt, e *kv.Ending) error {
+	e.Finish = a.finish
+	e.Make = func(ctx context.Context, d *kv.Decision, missing []kv.Rider) (failure, _ error) {
+		return l.makeMissing(ctx, a, d, missing)
+	}
+	e.Record = func(failure error) []kv.Write {
+		a.settle(e.Version, (&relay.Answer{Result: relay.Result{Outcome: relay.Aborted, Cause: failure.Error()}}).Append(nil))
+		return []kv.Write{a.next()}
+	}
+	if err := a.txn.End(ctx, l.store, e); err != nil {
+		return l.learnDecision(ctx, a, e.Keys, err)
+	}
+	return nil
 }
 
 // Recall aborts an atomic attempt whose claim was posted and whose process was lost, since that may yet post its commit.
@@ -102,7 +130,7 @@ func asUnknown(cause error) error {
 	return outcome.Unknown("%s", cause.Error())
 }
 
-// Abort ends an atomic attempt that will not be committed. It frees the keys of the decision, which may be nil, and tries to
+// Abort ends an atomic attempt that has met a conflict or a fault. It frees the keys of the decision, which may be nil, and tries to
 // store an answer that says why. Otherwise the claim's own answer stands. An error matches outcome.ErrUnknown.
 func (l *Ledger) Abort(a *Attempt, decision []byte, version uint64, answer []byte) error {
 	ctx := l.newWriteContext(&l.life, storeRetryTimeout)

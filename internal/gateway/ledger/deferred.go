@@ -1,11 +1,12 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-
-	"golang.org/x/sync/errgroup"
+	"slices"
+	"sync"
 
 	"github.com/placewell/placewell/internal/store/kv"
 )
@@ -13,39 +14,53 @@ import (
 // ErrWriteFailed is the cause of an abort that a new key would meet again: a deferred write has failed, as a take does that falls short.
 var ErrWriteFailed = errors.New("the transaction wrote nothing, because a part of it failed")
 
-// commit is kv.Txn.Commit for a decision that may have deferred writes. It leaves the transaction pending after ErrWriteFailed.
-func (l *Ledger) commit(ctx context.Context, a *Attempt, d *kv.Decision) error {
-	if len(d.Deferred) > 0 || !a.answerPosted && d.NeedsFinish(l.store) {
-		finish := a.txn.Finish
-		if a.answerPosted {
-			finish = a.txn.Resume
-		}
-		committed, missing, err := finish(ctx, l.store, d)
-		if d.Keys, d.Deferred = d.AllKeys(), nil; committed || err != nil {
-			return err
-		}
-		var writes errgroup.Group
-		for _, r := range missing {
-			writes.Go(func() error { return l.makeDeferred(ctx, a, d.Writer, r) })
-		}
-		if err := writes.Wait(); err != nil {
-			return err
-		}
+// finish is the attempt's kv.Ending.Finish.
+func (a *Attempt) finish(ctx context.Context, s kv.Store, d *kv.Decision) (committed bool, missing []kv.Rider, _ error) {
+	switch {
+	case !a.answerPosted:
+		return a.txn.Finish(ctx, s, d)
+	case len(d.Deferred) > 0:
+		return a.txn.Resume(ctx, s, d)
 	}
-	return a.txn.Commit(ctx, l.store, *d)
+	return false, nil, nil
 }
 
-// makeDeferred makes a write as an ordinary step, which waits for any lock.
-func (l *Ledger) makeDeferred(ctx context.Context, a *Attempt, by kv.Writer, r kv.Rider) error {
+// makeMissing is an attempt's kv.Ending.Make.
+func (l *Ledger) makeMissing(ctx context.Context, a *Attempt, d *kv.Decision, missing []kv.Rider) (failure, err error) {
+	shortages, errs := make([][]kv.Read, len(missing)), make([]error, len(missing))
+	var writes sync.WaitGroup
+	for i, r := range missing {
+		writes.Go(func() { shortages[i], errs[i] = l.makeDeferred(ctx, a, d.Writer, r) })
+	}
+	writes.Wait()
+	d.Reads = append(d.Reads, slices.Concat(shortages...)...)
+	for _, cause := range errs {
+		if errors.Is(cause, ErrWriteFailed) {
+			failure = cmp.Or(failure, cause)
+		} else {
+			err = cmp.Or(err, cause)
+		}
+	}
+	return failure, err
+}
+
+// makeDeferred makes a write as an ordinary step, which waits for any lock. A take that falls short is a read.
+func (l *Ledger) makeDeferred(ctx context.Context, a *Attempt, by kv.Writer, r kv.Rider) (shortage []kv.Read, _ error) {
+	if amount := int64(r.Number); r.Kind == kv.StepTake {
+		taken, short, err := a.txn.Take(ctx, l.store, by, r.Key, amount)
+		if taken || err != nil {
+			return nil, err
+		}
+		return []kv.Read{short}, fmt.Errorf("%w: %w", ErrWriteFailed, r.Key.TakeError(amount, false, nil))
+	}
 	r.Version = by.Version
 	switch answer, err := l.store.Step(ctx, r.Write, r.Step(a.txn)); {
 	case errors.Is(err, kv.ErrOverflow):
-		return fmt.Errorf("%w: %w", ErrWriteFailed, r.Key.CounterError(err))
-	case err == nil && answer.Status != kv.OK && r.IsPut():
-		return l.remake(ctx, a, by, r)
-	case err == nil && answer.Status != kv.OK:
-		return fmt.Errorf("%w: %w", ErrWriteFailed, r.Key.TakeError(int64(r.Number), false, nil))
-	default:
-		return err
+		return nil, fmt.Errorf("%w: %w", ErrWriteFailed, r.Key.CounterError(err))
+	case err != nil || answer.Status == kv.OK:
+		return nil, err
+	case r.IsPut():
+		return nil, l.remake(ctx, a, by, r)
 	}
+	return nil, kv.ErrConflict
 }
