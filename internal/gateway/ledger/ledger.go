@@ -150,6 +150,18 @@ func (l *Ledger) Look(ctx context.Context, key kv.Key, fingerprint Fingerprint) 
 	return l.unlessWithheld(conclude(ctx, l.store, key, judge(r, fingerprint), fingerprint))
 }
 
+// holderOf reads whose an attempt's key is. No commit changes that, so it waits for none.
+func (l *Ledger) holderOf(a *Attempt) (Verdict, error) {
+	ctx := l.newWriteContext(&l.life, storeRetryTimeout)
+	defer ctx.finish()
+	for backoff := newBackoff(); ; {
+		r, err := kv.Peek(ctx, l.store, a.key)
+		if err == nil || !sleep.For(ctx, backoff.Next()) {
+			return judge(r, a.goal.fingerprint), err
+		}
+	}
+}
+
 // Settle records that version ran the request. If answer is empty or over
 // MaxAnswer, retries are told Unknown. After an error they may be too. No error
 // is a refusal, since the request has run. The links of a redirect are kept for as

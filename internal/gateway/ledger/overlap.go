@@ -8,7 +8,6 @@ import (
 
 	"github.com/placewell/placewell/internal/base/field"
 	"github.com/placewell/placewell/internal/base/outcome"
-	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
@@ -92,18 +91,6 @@ func (l *Ledger) Trace(a *Attempt) (_ Verdict, own bool, _ error) {
 		return Verdict{}, false, outcome.Refused("another attempt has just given up the idempotency key")
 	}
 	return found, own, nil
-}
-
-// holderOf reads whose an attempt's key is. No commit changes that, so it waits for none.
-func (l *Ledger) holderOf(a *Attempt) (Verdict, error) {
-	ctx := l.newWriteContext(&l.life, storeRetryTimeout)
-	defer ctx.finish()
-	for backoff := newBackoff(); ; {
-		r, err := kv.Peek(ctx, l.store, a.key)
-		if err == nil || !sleep.For(ctx, backoff.Next()) {
-			return judge(r, a.goal.fingerprint), err
-		}
-	}
 }
 
 // AwaitAnswer reports whether the answer that a process has posted is durable. If not, Settle must follow.
