@@ -85,6 +85,7 @@ type Agent struct {
 	host        *host.Host
 	graph       *traffic.Graph
 	session     *table.Session
+	tableUsers  tableUsers
 	// data is the store as the program's own operations use it.
 	data kv.Store
 	// instants travel with each remote call and its reply, so that a restore keeps writes in their order.
@@ -170,8 +171,9 @@ func New(config Config) *Agent {
 	a.data = txn.WatchQueues(&leasedStore{config.Store, a.instants, a}, &a.notices)
 	a.session = table.NewSession(table.Config{
 		Store: a.data, Version: config.Version, Gate: a.gate, Begun: beginOperation, Author: a.authorOf, TaskClock: config.TaskDriver.Clock(),
-		Copies: config.Copies,
+		Copies: config.Copies, Used: a.noteTableUse,
 	})
+	a.tableUsers = newTableUsers(a.session.WithOwnCode(), len(program.Modules))
 	a.host = host.New(host.Config{
 		Modules: program.Description.Modules, Resumable: program.Description.Resumable, Draining: a.stopping,
 		Open: a.open, Started: a.startBackground, Drain: a.drainReplica, Close: a.close,
@@ -244,6 +246,7 @@ func (a *Agent) Stop() {
 func (a *Agent) Status() control.ProcessStatus {
 	status := a.moduleStatus()
 	status.Attempting = a.runners.oldest()
+	a.reportTableUsers(&status)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for d, state := range a.assignments {

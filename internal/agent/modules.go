@@ -31,7 +31,7 @@ func (a *Agent) outside(parent context.Context, e *versionState, module int) *fr
 // Context returns a context, derived from parent, in which calls can be made and
 // tables used as if by the first module. It lasts as long as parent.
 func (a *Agent) Context(parent context.Context) context.Context {
-	f := a.unleased(parent, nil, 0)
+	f := a.unleased(context.WithValue(parent, noModuleKey{}, true), nil, 0)
 	f.function.Begin()
 	return f
 }

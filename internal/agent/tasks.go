@@ -38,6 +38,7 @@ func RunTasks(ctx context.Context, kind *task.Kind, method *decl.Method) {
 	f := frameOf(ctx)
 	a, e := f.scope.agent, f.versionState()
 	m := a.bound(method)
+	a.noteTableUse(ctx, queue.SpacePrefix+kind.Name, true)
 	failures := &taskFailures{board: &a.notices, subject: notice.Subject{Kind: notice.TaskFailing, Module: a.moduleName(m.module), Job: kind.Name}}
 	runner := &task.Runner{
 		Kind: kind, Store: a.config.Store, Session: a.session, Version: e.version, Log: Logger(f), Driver: a.config.TaskDriver,

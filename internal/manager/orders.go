@@ -182,9 +182,7 @@ func (v *dispatch) orders(node control.Machine, chores assignments) control.Vers
 	}
 	if chores.version == orders.Version {
 		orders.Check, orders.Mirror = slices.Contains(chores.checkers, machine), chores.mirror
-		if machine == chores.sweeper {
-			orders.Sweep = v.sweeps
-		}
+		chores.sweepers.order(&orders, machine, v.sweeps)
 	}
 	return orders
 }

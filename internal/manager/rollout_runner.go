@@ -9,7 +9,6 @@ import (
 
 	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/cluster/control"
-	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/manager/readiness"
 	"github.com/placewell/placewell/internal/manager/rollout"
 )
@@ -23,9 +22,9 @@ const (
 // assignments holds the work that only some machines are given for the newest version.
 type assignments struct {
 	version control.Version
-	// checkers run the program's checks, and sweeper rewrites old records.
+	// checkers run the program's checks, and sweepers rewrite old records.
 	checkers []string
-	sweeper  string
+	sweepers sweepers
 	// mirror is for every gateway, and is nil unless the version is being tried on copies of requests.
 	mirror *control.Mirror
 }
@@ -131,7 +130,7 @@ func (c *rolloutRunner) observe() rollout.Facts {
 	case snapshot.Partial:
 		facts.Waiting = "machines are reconnecting"
 	case facts.Version == state.Serving.Version:
-		facts.Swept = c.sweep(snapshot)
+		c.assigned.sweepers, facts.Swept = c.assigned.sweepers.next(facts.Version, sweeps, snapshot.Nodes)
 	case placement == nil:
 		facts.Waiting = "planning"
 	default:
@@ -148,32 +147,12 @@ func (c *rolloutRunner) observe() rollout.Facts {
 	return facts
 }
 
-// sweep keeps one working machine as the sweeper, and returns what it has swept.
-func (c *rolloutRunner) sweep(snapshot fleet.Snapshot) (swept []string) {
-	var chosen fleet.Node
-	for _, n := range snapshot.Nodes {
-		processes := n.Find(c.assigned.version).Processes
-		works := slices.ContainsFunc(processes, func(p control.ProcessStatus) bool { return len(p.Running) > 0 })
-		if n.Up && works && (chosen.Status == nil || n.Machine.Name == c.assigned.sweeper) {
-			chosen = n
-		}
-	}
-	if chosen.Status == nil {
-		return nil
-	}
-	c.assigned.sweeper = chosen.Machine.Name
-	for _, p := range chosen.Find(c.assigned.version).Processes {
-		swept = append(swept, p.Swept...)
-	}
-	return swept
-}
-
 func (c *rolloutRunner) publish(waiting string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	recall := cmp.Or(c.driver.Leases.Recalling(), c.recall)
 	if waiting != c.waiting || recall != c.recall || c.assigned.mirror != c.assignments.mirror ||
-		c.assigned.sweeper != c.assignments.sweeper || !slices.Equal(c.assigned.checkers, c.assignments.checkers) {
+		!c.assigned.sweepers.equal(c.assignments.sweepers) || !slices.Equal(c.assigned.checkers, c.assignments.checkers) {
 		c.changed.Ring()
 	}
 	c.waiting, c.assignments, c.recall = waiting, c.assigned, recall

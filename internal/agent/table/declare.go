@@ -70,6 +70,8 @@ type Declaration struct {
 	defining  sync.Mutex
 	// trusted is Options.Trusted.
 	trusted []reflect.Type
+	// ownCode is set if it has conversions, or types whose marshalling methods are the program's.
+	ownCode bool
 }
 
 // Any is implemented by whatever embeds a *Declaration.
@@ -96,6 +98,9 @@ func declare(prefix, name string, t reflect.Type, options Options) *Declaration 
 		d.err = errBadName
 	} else {
 		d.err = cmp.Or(d.addForms(t, options), d.setExpiry(options.KeepFor), d.setMaxAge(options.MaxAge), d.trust(options.Trusted))
+	}
+	if d.err == nil {
+		d.findOwnCode()
 	}
 	if !options.Private {
 		registry.Lock()

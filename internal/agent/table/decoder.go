@@ -44,6 +44,8 @@ type decoder struct {
 	erased []string
 	// replacing is set if only the unknown fields are wanted, so that a declared one need not be readable.
 	replacing bool
+	// plain is set to pass over the values that marshal themselves, with the lists, maps and pointers around them.
+	plain bool
 	// shares is set if nothing will change data, so that the value's strings may refer to it.
 	shares bool
 	data   []byte
@@ -68,6 +70,8 @@ func (d *decoder) byKind(p *part, v reflect.Value, fixed bool) (err error) {
 		}
 	}
 	switch {
+	case d.plain && p.hides && (p.isMarshalled || p.kind != reflect.Struct):
+		_, err = d.item()
 	case p.kind == reflect.Invalid:
 		d.data, err = decoding.UnmarshalFirst(d.data, v.Addr().Interface())
 	case d.data[0] == cborNull:

@@ -228,11 +228,13 @@ func (x *Index) entry(key string, value any) (kv.Key, error) {
 // entries returns those that a stored record needs, which may be nil. After an error it may return some.
 func (d *Declaration) entries(key string, record []byte, use schema.Use) (entries []kv.Key, err error) {
 	_, err = guard(func(record []byte) ([]byte, error) {
-		s, err := d.open(record, use, false)
-		if err != nil || record == nil {
+		if record == nil {
+			return nil, nil
+		}
+		value, err := d.readToIndex(record, use)
+		if err != nil {
 			return nil, err
 		}
-		value := d.read(s)
 		for _, x := range d.indexes {
 			entry, unfit := x.entry(key, value)
 			switch _, position := entry.SplitEntry(); {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/store/kv"
@@ -53,6 +54,9 @@ func (w reindexing) fill(ctx context.Context, from kv.Listing, end int) (next kv
 	}
 	var writes []kv.Write
 	for _, e := range page.Entries {
+		if w.bytesOnly && !w.table.indexesPlainly(e.Value, w.use) {
+			return next, false, ErrNeedsModule
+		}
 		entries, err := w.table.entries(e.Name, e.Value, w.use)
 		if err != nil {
 			w.noteBad(e.Name, err)
@@ -71,8 +75,17 @@ func (w reindexing) prune(ctx context.Context, from kv.Listing, end int) (next k
 	if err != nil {
 		return next, false, err
 	}
-	return page.Next, false, walk.Prune(ctx, w.session.config.Store, w.version, page, func(record []byte, entry kv.Key) bool {
+	var passedOver atomic.Bool
+	err = walk.Prune(ctx, w.session.config.Store, w.version, page, func(record []byte, entry kv.Key) bool {
+		if w.bytesOnly && !w.table.indexesPlainly(record, w.use) {
+			passedOver.Store(true)
+			return true
+		}
 		needed, err := w.table.entries(entry.Indexed().Name, record, w.use)
 		return err != nil || slices.Contains(needed, entry)
 	})
+	if err == nil && passedOver.Load() {
+		err = ErrNeedsModule
+	}
+	return page.Next, false, err
 }

@@ -30,6 +30,7 @@ type listed[T any] struct {
 // List gives add the next records of a group, at most limit of them, and returns the cursor for those
 // that follow, or "" if none do. Group points to a value of the index's first field.
 func List[T any](ctx context.Context, x *Index, group any, cursor string, limit int, add func(key string, value T)) (next string, err error) {
+	noteUse(ctx, x.table, false)
 	o, err := enter(ctx, x.table, "", false)
 	defer o.end()
 	switch {

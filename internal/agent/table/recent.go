@@ -66,6 +66,7 @@ func (s *Session) openCopies() {
 
 // Recent returns a value that key has had within the table's greatest age. It is no step of a transaction.
 func Recent[T any](ctx context.Context, d *Declaration, key string) (value T, found bool, err error) {
+	noteUse(ctx, d, false)
 	s, _ := ctx.Value(SessionKey{}).(*Session)
 	var reader *copied.Reader
 	if s != nil {

@@ -19,6 +19,7 @@ var errPageFull = errors.New("the page is full")
 // for those that follow, or "" if none do. The records pass the cache by, since they would
 // push out those that requests use.
 func Scan[T any](ctx context.Context, d *Declaration, cursor string, limit int, add func(key string, value T)) (next string, err error) {
+	noteUse(ctx, d, false)
 	s, err := enter(ctx, d, "", false)
 	defer s.end()
 	if err == nil {

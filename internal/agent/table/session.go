@@ -29,6 +29,8 @@ type Config struct {
 	Begun func(ctx context.Context, write bool) Charge
 	// Author, if set, is asked with the caller's context as each write begins, before Gate.
 	Author func(ctx context.Context) Author
+	// Used, if set, is called with the caller's context when the program reads or writes the values of a table that has code of its own.
+	Used func(ctx context.Context, table string, writes bool)
 	// Tables, if it is not nil, stands in for the program's tables.
 	Tables []Any
 	// Copies is nil without a node. Recent then reads from the store.

@@ -25,14 +25,19 @@ var ErrBadRecord = errors.New("the record cannot be converted or indexed")
 // rewritten fails the sweep, but does not hold up the others.
 //
 // The name may instead be one of those that schema.Reindexes knows.
-func (s *Session) Sweep(ctx context.Context, name string) (err error) {
+func (s *Session) Sweep(ctx context.Context, name string) error { return s.sweep(ctx, name, false) }
+
+// SweepBytes is Sweep for a process that may not run the table's own code. It ends with ErrNeedsModule at a record that needs it.
+func (s *Session) SweepBytes(ctx context.Context, name string) error { return s.sweep(ctx, name, true) }
+
+func (s *Session) sweep(ctx context.Context, name string, bytesOnly bool) (err error) {
 	name, reindexes := schema.Reindexes(name)
 	i := slices.IndexFunc(s.config.Tables, func(t Any) bool { return t.declaration().schema.Name == name })
 	if i < 0 {
 		return fmt.Errorf("sweeping table %q: this program does not declare it", name)
 	}
 	d := s.config.Tables[i].declaration()
-	w := &sweep{session: s, table: d}
+	w := &sweep{session: s, table: d, bytesOnly: bytesOnly}
 	if use, version := s.use(d), s.version.Load(); reindexes {
 		err = reindexing{w, use, version}.run(ctx)
 	} else {
@@ -50,6 +55,8 @@ func (s *Session) Sweep(ctx context.Context, name string) (err error) {
 type sweep struct {
 	session *Session
 	table   *Declaration
+	// bytesOnly is set if it may not run the table's own code.
+	bytesOnly bool
 
 	mu    sync.Mutex
 	bad   int
@@ -64,6 +71,9 @@ func (w *sweep) step(ctx context.Context, from kv.Listing, end int) (next kv.Lis
 		var changed []kv.Entry
 		for size := 0; len(entries) > 0 && size < choreBytes; entries = entries[1:] {
 			e := entries[0]
+			if w.bytesOnly && !w.table.keepsForm(e.Value, w.session.use(w.table)) {
+				return next, false, ErrNeedsModule
+			}
 			value, converted := w.convert(e)
 			unfinished = unfinished || !converted
 			if converted && !bytes.Equal(value, e.Value) {
@@ -132,6 +142,9 @@ func (w *sweep) write(ctx context.Context, changed []kv.Entry) (overtaken []kv.E
 
 // rewrite is the edit of a sweep. It returns old itself if that needs none.
 func (d *Declaration) rewrite(old []byte, use schema.Use) ([]byte, error) {
+	if d.keepsForm(old, use) {
+		return d.withoutErasedFields(old, use)
+	}
 	s, err := d.open(old, use, false)
 	if err != nil || old == nil {
 		return old, err

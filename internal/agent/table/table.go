@@ -34,6 +34,7 @@ func Peek[T any](ctx context.Context, d *Declaration, key string) (value T, foun
 }
 
 func read[T any](ctx context.Context, d *Declaration, key string, peek bool) (value T, found bool, err error) {
+	noteUse(ctx, d, false)
 	s, err := enter(ctx, d, key, false)
 	defer s.end()
 	if err != nil {
@@ -71,6 +72,7 @@ func decode[T any](d *Declaration, record []byte, use schema.Use) (value T, err 
 
 // Put sets the value of key. It is an update, since it must keep the fields that T lacks.
 func Put[T any](ctx context.Context, d *Declaration, key string, value T) error {
+	noteUse(ctx, d, true)
 	s, err := enter(ctx, d, key, true)
 	defer s.end()
 	if err == nil {
@@ -91,6 +93,7 @@ func Put[T any](ctx context.Context, d *Declaration, key string, value T) error 
 
 // Insert sets the value of a key that has none.
 func Insert[T any](ctx context.Context, d *Declaration, key string, value T) error {
+	noteUse(ctx, d, true)
 	s, err := enter(ctx, d, key, true)
 	defer s.end()
 	if err != nil {
@@ -128,6 +131,7 @@ func Delete(ctx context.Context, d *Declaration, key string) error {
 // Update changes the value of key atomically, and returns the new value. An
 // error from change is returned as it is.
 func Update[T any](ctx context.Context, d *Declaration, key string, change func(*T, bool) error) (T, error) {
+	noteUse(ctx, d, true)
 	s, err := enter(ctx, d, key, true)
 	defer s.end()
 	if err != nil {

@@ -153,7 +153,7 @@ func putInTxn[T any](ctx context.Context, o *operation, d *Declaration, key stri
 		return o.txn.Start(ctx, o.writer(), d.key(key), run)
 	}
 	first := kv.Rider{Kind: kv.StepSwap, Write: kv.Write{Key: d.key(key), Value: fresh}}
-	if d.expectsNew() {
+	if !d.ownCode && d.expectsNew() { // Another process may have to make a deferred Put again.
 		if deferred, err := o.txn.Defer(o.writer(), first); deferred || err != nil {
 			return err
 		}

@@ -72,6 +72,8 @@ type VersionOrders struct {
 	Check bool
 	// Sweep names tables whose old records its first process should rewrite.
 	Sweep []string
+	// SweepIn has the sweeps that are for one process, since it has a module that uses their table. The node passes them on in Sweep.
+	SweepIn []SlotSweep `cbor:",omitempty"`
 	// Replace lists the processes whose turn it is to be replaced.
 	Replace []Replacement `cbor:",omitempty"`
 	// Settle says that no gateway has a request in flight to the version, and asks its processes to say when they are Quiet.
@@ -94,6 +96,9 @@ type VersionOrders struct {
 	// Patch is set only in a reply of WatchOrders.
 	Patch *Patch `cbor:",omitempty"`
 }
+
+// A SlotSweep gives a sweep to the process of one slot.
+type SlotSweep struct{ Slot, Sweep string }
 
 // Setup is what a process learns from its node once, when it starts.
 type Setup struct {

@@ -162,6 +162,9 @@ type ProcessStatus struct {
 	Awake Version `cbor:",omitempty"`
 	// Swept names the tables whose sweep it has finished.
 	Swept []string
+	// Writes and Reads name the tables for which it has the Fitness HasWriter and HasReader.
+	Writes []string `cbor:",omitempty"`
+	Reads  []string `cbor:",omitempty"`
 	// Silent names machines that have stopped answering this process.
 	Silent []string
 	// Notices is for the node, which moves them to its own.

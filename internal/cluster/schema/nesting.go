@@ -20,6 +20,9 @@ type Nest struct {
 // Nesting has the Nest of each field that holds structs, by its path.
 type Nesting map[string]Nest
 
+// Nesting describes the fields that f declares.
+func (f Form) Nesting() Nesting { return nestingOf(f.Fields) }
+
 // nestingOf describes fields, each of which comes after the one that holds it.
 func nestingOf(fields []Field) Nesting {
 	// Each type that is open around a struct has a Nest too, since a Field.Type of ^N names the Nth from the inside.

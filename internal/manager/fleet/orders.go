@@ -97,7 +97,7 @@ func same(a, b control.Orders, versions func(a, b control.VersionOrders) bool) b
 func sameVersion(a, b control.VersionOrders) bool {
 	return sameStage(a, b) && a.Check == b.Check && a.Wake == b.Wake && a.OpenWithin == b.OpenWithin && a.Mirror == b.Mirror &&
 		a.Release == b.Release && a.Routes == b.Routes && a.Peers == b.Peers && a.Steering == b.Steering && a.Data == b.Data &&
-		slices.Equal(a.Sources, b.Sources) && slices.Equal(a.Sweep, b.Sweep) && slices.Equal(a.Replace, b.Replace) &&
+		slices.Equal(a.Sources, b.Sources) && slices.Equal(a.Sweep, b.Sweep) && slices.Equal(a.SweepIn, b.SweepIn) && slices.Equal(a.Replace, b.Replace) &&
 		slices.EqualFunc(a.Slots, b.Slots, func(a, b control.Slot) bool {
 			return a.Name == b.Name && a.Shape == b.Shape && slices.Equal(a.Modules, b.Modules)
 		})

@@ -287,6 +287,12 @@ func (s *Supervisor) processOrders(v *version, sl *slot) control.ProcessOrders {
 	if len(v.orders.Slots) == 0 || slot.Name != v.orders.Slots[0].Name {
 		own.Sweep = nil
 	}
+	own.SweepIn = nil
+	for _, each := range v.orders.SweepIn {
+		if each.Slot == slot.Name {
+			own.Sweep = append(slices.Clip(own.Sweep), each.Sweep)
+		}
+	}
 	if s.closed && own.Peers != nil && len(own.Peers.Awaited) > 0 { // A module that returns with this node cannot be waited for by its processes.
 		peers := *own.Peers
 		peers.Awaited, own.Peers = nil, &peers

@@ -1,0 +1,42 @@
+package manager
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/manager/fleet"
+)
+
+func TestASweepGoesToAProcessThatUsesItsTable(t *testing.T) {
+	machine := func(name string, processes ...control.ProcessStatus) fleet.Node {
+		for i := range processes {
+			processes[i].Running = []control.ModuleStatus{{}}
+		}
+		status := &control.Status{Machine: control.Machine{Name: name}, Versions: []control.VersionStatus{{Version: 7, Processes: processes}}}
+		return fleet.Node{Status: status, Up: true}
+	}
+	sweeps := []string{"plain", "the indexes of sealed"}
+	nodes := []fleet.Node{
+		machine("a", control.ProcessStatus{Slot: "main", Reads: []string{"sealed"}}),
+		machine("b", control.ProcessStatus{Slot: "main"}, control.ProcessStatus{Slot: "vault", Writes: []string{"sealed"}}),
+	}
+	chosen, swept := sweepers{}.next(7, sweeps, nodes)
+	var a, b control.VersionOrders
+	chosen.order(&a, "a", sweeps)
+	chosen.order(&b, "b", sweeps)
+	if len(swept) > 0 || !slices.Equal(a.Sweep, sweeps[:1]) || a.SweepIn != nil || b.Sweep != nil ||
+		!slices.Equal(b.SweepIn, []control.SlotSweep{{Slot: "vault", Sweep: sweeps[1]}}) {
+		t.Fatalf("the orders are %+v and %+v, and %v are done", a, b, swept)
+	}
+
+	nodes[0] = machine("a", control.ProcessStatus{Slot: "main", Writes: []string{"sealed"}})
+	nodes[1] = machine("b", control.ProcessStatus{Slot: "vault", Writes: []string{"sealed"}, Swept: sweeps[1:]})
+	if next, swept := chosen.next(7, sweeps, nodes); !next.equal(chosen) || !slices.Equal(swept, sweeps[1:]) {
+		t.Errorf("beside another writer, the sweepers are %+v, and %v are done", next, swept)
+	}
+	nodes[1].Up = false
+	if next, _ := chosen.next(7, sweeps, nodes); next.fit[sweeps[1]].machine != "a" {
+		t.Errorf("without its machine, the sweepers are %+v", next)
+	}
+}
