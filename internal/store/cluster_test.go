@@ -42,6 +42,8 @@ type cluster struct {
 	failsOver bool
 	// machinesSilent keeps the managers from giving any kv.Verdict.
 	machinesSilent atomic.Bool
+	// managersRestored makes their mark stale in the reminders that are begun from now on.
+	managersRestored bool
 	// fence is the kv.Reminder.Fence that the managers have logged, and logFrozen keeps them from logging another.
 	fence     atomic.Pointer[kv.Mark]
 	logFrozen atomic.Bool

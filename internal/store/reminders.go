@@ -84,9 +84,11 @@ func (e evidence) commitsFor(v *shard.View) []kv.Mark {
 	return commits
 }
 
-// doubts reports whether the rows need a kv.Verdict.
+// doubts reports whether the rows need a kv.Verdict. A promoted standby's rows name it even if it was dropped later,
+// which only the managers' Fence would show.
 func (e evidence) doubts(v *shard.View) bool {
-	return v.NeedsReminder(e.expected) && e.settled != v.Era() && !v.Promoted()
+	provenStandby := v.Promoted() && e.Recent
+	return v.NeedsReminder(e.expected) && e.settled != v.Era() && !provenStandby
 }
 
 // unproven reports whether others must not take the server's word for the rows. A verdict may be about to stop them.

@@ -23,7 +23,7 @@ func (c *cluster) remind(seen kv.Mark, servers ...*server) {
 	for _, s := range servers {
 		s.stopReminders()
 		ctx, cancel := context.WithCancel(c.t.Context())
-		address, reminder := s.config.Address, manage.Reminder{Seen: seen, Lasting: true}
+		address, reminder := s.config.Address, manage.Reminder{Seen: seen, Lasting: true, Recent: !c.managersRestored}
 		send := func() bool {
 			reminder.Fence = *cmp.Or(c.fence.Load(), new(kv.Mark))
 			standing, err := c.manager.Remind(ctx, address, reminder)

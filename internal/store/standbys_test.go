@@ -160,6 +160,36 @@ func TestAStandbyThatWasDroppedLacksACommitThatTheManagersHaveLogged(t *testing.
 	c.wantStopBeforeAbsence(c.store(), anyKey)
 }
 
+func TestRestoredManagersVouchForNoPromotion(t *testing.T) {
+	t.Parallel()
+	primary, c := startPostgres(t), newCluster(t)
+	dropped := follower(t, primary, "near")
+	servers := c.addFailingOverShard(primary, "near, far")
+	follower(t, primary, "far")
+	seen := c.shownMark()
+	servers[1].stop()
+	dropped.Crash()
+	must.Eventually(t, "the spare has taken its place", func() bool {
+		_, err := c.store().Get(t.Context(), anyKey)
+		return err == nil && c.fence.Load() != nil
+	})
+
+	servers[1].config.Dir = t.TempDir()
+	c.loseZone(servers, primary, func() *localpg.Server {
+		must.Pass(t, dropped.Start())
+		promote(t, dropped)
+		for _, s := range servers {
+			s.stopReminders()
+		}
+		c.managersRestored = true
+		c.fence.Store(nil)
+		return dropped
+	})
+	c.remind(seen, servers[1])
+	must.Eventually(t, "the server asks for a verdict", func() bool { return c.manager.Inspect(t.Context(), c.shards.Shards[0]).Doubtful })
+	wantNoService(t, c.store())
+}
+
 func TestServersThatRanOnProveAStandbyThatHasNoName(t *testing.T) {
 	t.Parallel()
 	primary, c := startPostgres(t), newCluster(t)

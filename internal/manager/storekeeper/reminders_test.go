@@ -46,3 +46,17 @@ func TestADeposedManagerVouchesForNoDisk(t *testing.T) {
 		t.Errorf("the server has the reminder %+v", reminder)
 	}
 }
+
+func TestAReminderIsRecentOnlyIfTheManagersHaveNotGoneBack(t *testing.T) {
+	w, _, _, _ := withOldDisk(t)
+	w.leadUntil("the mark that was logged counts as recent", func(k *Keeper) bool { return k.reminderFor(w.shards, 0).Recent })
+	var recent bool
+	w.leadUntil("the mark is outdated", func(k *Keeper) bool {
+		k.progress.edit(w.shards.ID(0), func(known *shardProgress) { known.Stale = true })
+		recent = k.reminderFor(w.shards, 0).Recent
+		return true
+	})
+	if recent {
+		t.Error("managers that have gone back in time call their mark recent")
+	}
+}

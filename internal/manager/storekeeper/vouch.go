@@ -52,7 +52,7 @@ func (k *Keeper) awaitedWord(topology *manage.Topology) string {
 		return fmt.Sprintf("the database of %s is a former standby that was not recorded as synchronous, so it may lack confirmed writes; "+
 			"use the synchronous standby instead, or, if this is that one, run `placewell shard vouch`; %s", someOf(promoted), otherwise)
 	case restarted != nil:
-		return fmt.Sprintf("%s restarted, and the restored managers cannot tell whether writes were lost; "+
+		return fmt.Sprintf("%s restarted or failed over, and the restored managers cannot tell whether writes were lost; "+
 			"if the disks are the latest, run `placewell shard vouch`; %s", someOf(restarted), otherwise)
 	}
 	return ""

@@ -31,6 +31,9 @@ type Reminder struct {
 	Others []kv.Mark `cbor:",omitempty"`
 	// Lasting means that every later leader of the managers sends reminders too, so the shard may wait for them.
 	Lasting bool
+	// Recent means that the managers have not gone back in time since they last saw the shard serve, so they have lost no Fence.
+	// Managers of v0.9.0 never set it.
+	Recent bool `cbor:",omitempty"`
 	// Since is a Standing.Stopwatch that the server gave before the managers read Seen. A reminder may lie in a socket for any time.
 	Since uint64 `cbor:",omitempty"`
 	// Age, in the reply to OpRecall, is the time since then.

@@ -58,7 +58,8 @@ func (v *View) tookOver(recorded standbyRecord) bool {
 	return now.Timeline > recorded.Timeline || now.Primary != recorded.Primary
 }
 
-// Promoted reports whether the database is a synchronous standby that has been promoted, and has not restarted since. It has every confirmed commit.
+// Promoted reports whether the database is a synchronous standby that has been promoted, and has not restarted since.
+// It has every confirmed commit, or else lacks the managers' Fence.
 func (v *View) Promoted() bool {
 	return v.reading.Streamed && v.tookOver(v.recordedStandbys()) && !v.Unrecorded()
 }
