@@ -20,7 +20,7 @@ Only the last was built.
 The logged IDs are still needed in one case. If a clone runs every shard, as it must in a store of one, its leadership is common to all. Only the original's managers know that it is not theirs.
 They cannot tell that from having started on old snapshots themselves, so they offer both histories, as they do after a fork. Restored managers and `backup verify` take such a clone for a restart, which is all that the target shows.
 
-**The cost.** A shard that is cut off from the managers through an election gives no later instant until it hears them again. `status` already shows such a shard as silent.
+**The cost.** A shard that is cut off from the managers through an election gives no later instant until it hears them again. I took it that `status` shows such a shard as silent, which [was wrong](bugs/green-backup-stops-at-managers-election.md). The backup's age now shows it.
 Each chain gets two empty objects for each leader of the shard or the managers, and pruning now deletes those.
 
 **Two objects, and not one.** A name that is put after the segment leaves a moment in which the clone's commits have the original's name. One that is put before may be followed by nothing, and another leader then puts its own at the same place.

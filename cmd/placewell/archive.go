@@ -161,6 +161,9 @@ func (f *pastFlags) askManagers(o operator) {
 	f.history.Own, f.history.Cluster = o.BackupHistory, o.Home().Cluster().ID
 }
 
+// unrestorableEnd is how much of the end of a sound backup a restore may refuse, as just after an election.
+const unrestorableEnd = 10 * time.Second
+
 func verifyBackupCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "verify TARGET", Short: "Check all of a continuous backup, and rehearse a restore", Args: endingInTarget(1)}
 	cmd.Long = cmd.Short + ". It needs no cluster.\n\n" + targetHelp
@@ -183,6 +186,9 @@ func verifyBackupCommand() *cobra.Command {
 			}
 			if err := chosen.CheckGaps(); err != nil {
 				return err
+			}
+			if err := chosen.CheckEnd(unrestorableEnd); err != nil && flags.at == 0 {
+				return fmt.Errorf("the backup restores the store as of %v, but not the later writes that it holds: %w", past.At, err)
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), "the backup is whole, and restores the store as of", past.At)
 			return nil

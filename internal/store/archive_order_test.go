@@ -14,6 +14,7 @@ import (
 	"github.com/placewell/placewell/internal/store/backup/archive"
 	"github.com/placewell/placewell/internal/store/backup/restore"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -52,7 +53,7 @@ func TestShardsThatAreCutApartOrderTheirCommits(t *testing.T) {
 
 	err := a.restoreInto(t.Context(), c, restore.Store{At: at, Replace: true})
 	periods := a.catalog().Periods()
-	if !errors.Is(err, archive.ErrUnordered) || !strings.Contains(err.Error(), " and "+periods[1].From.String()) || periods[0].To < before {
+	if !errors.Is(err, manage.ErrUnordered) || !strings.Contains(err.Error(), " and "+periods[1].From.String()) || periods[0].To < before {
 		t.Fatalf("a restore that would keep only the later write gave %v; the backup has %v", err, periods)
 	}
 	for instant, want := range map[kv.Instant]string{periods[0].To: "", periods[1].From: "v"} {

@@ -34,6 +34,7 @@ func (s *server) register(server *rpc.Server) {
 	}
 	s.forwarder.offer(all, uint16(kv.OpSpaces), uint16(kv.OpConfigure), uint16(manage.OpReseal), uint16(manage.OpHold), uint16(manage.OpClaim))
 	s.forwarder.offer(all, uint16(manage.OpBegin), uint16(manage.OpStop), uint16(manage.OpRestore), uint16(manage.OpTransfer))
+	s.forwarder.offer(all, uint16(manage.OpPlanBackup))
 	manage.OpHeat.Handle(all, s.heat)
 	manage.OpTransfer.Handle(all, s.take)
 	manage.OpBegin.Handle(all, s.beginGeneration)

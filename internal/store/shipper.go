@@ -364,6 +364,7 @@ func (s *shipper) shipSegment(ctx context.Context, end archive.Segment) (more bo
 	s.last = segment
 	s.update(func(p *kv.BackupProgress) {
 		p.After, p.Index, p.Instant, p.Ended = segment.After, last, segment.Instant, segment.State == archive.Vacant
+		p.Tenure = s.tenant.Tenure(segment.Instant)
 		for _, command := range commands {
 			p.Logged += int64(len(command))
 		}

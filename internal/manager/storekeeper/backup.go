@@ -218,6 +218,12 @@ func (k *Keeper) spreadBackupPlan(ctx context.Context) error {
 			// A server that is away needs no plan, and a shard that has none shows in the backup's age.
 			calls.Go(func() { _ = k.client.PlanBackup(ctx, address, plan) })
 		}
+		for i, in := range topology.Shards {
+			// A leader whose account came through a follower gets the plan that way.
+			if in.Answered() && in.Server == "" && topology.Map == k.shards.Load() {
+				calls.Go(func() { _ = k.client.PlanBackupAtLeader(ctx, i, plan) })
+			}
+		}
 	}
 	return errors.Join(unlogged, k.recordBackup(topology))
 }

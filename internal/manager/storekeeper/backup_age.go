@@ -2,6 +2,7 @@ package storekeeper
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -30,6 +31,8 @@ const contestedTarget = "its target also holds another history of this store, su
 	"so nothing is pruned, and a restore needs --history; run `placewell backup start` with an empty target"
 
 const unorderedShards = "the shards cannot compare their clocks, or those disagree, so the order of their writes is not known, and no instant after %v can be restored"
+
+const unledShards = "the leader of some shard has not had the backup's plan from the leading manager, so no instant after %v can be restored; check the links between them"
 
 // A reach is the last instant to which the backup of a plan was known to restore the store, or 0.
 // Seen is when it last moved, by the managers' clock, since instants may run ahead of that.
@@ -67,18 +70,27 @@ func shippedByAll(plan kv.Instant, topology *manage.Topology) (all kv.Period, ex
 	return all, all.From != 0 && all.From <= all.To
 }
 
-// orderedFrom returns an instant from which the shards have dated all that they have shipped on one timescale, if they have.
-func orderedFrom(topology *manage.Topology) (from kv.Instant, ordered bool) {
-	var lists [][]string
-	for _, in := range topology.Shards {
-		if agreed := in.Backup.Agreed; agreed.At != 0 && !in.Backup.Ended {
-			from, lists = max(from, agreed.From), append(lists, agreed.Timescales.List())
+// checkProvenance returns the reason for which a restore would refuse an instant that every shard has shipped, or nil.
+func checkProvenance(topology *manage.Topology, at kv.Instant) error {
+	var shards []manage.Provenance
+	for _, i := range topology.Map.Present() {
+		if p := topology.Shards[i].Backup; !p.Ended {
+			shards = append(shards, provenanceOf(p, at))
 		}
 	}
-	if len(lists) < 2 {
-		return 0, true
+	return manage.CheckProvenance(shards)
+}
+
+// provenanceOf returns the part of a shard's provenance at an instant that its progress shows. The target may show more.
+func provenanceOf(p kv.BackupProgress, at kv.Instant) (known manage.Provenance) {
+	known.Leaderships.Said, known.Timescales.Said = p.Tenure.Leadership != 0, p.Agreed.At != 0
+	if at <= p.Tenure.Through {
+		known.Leaderships.List = []string{fmt.Sprint(p.Tenure.Leadership)}
 	}
-	return from, manage.ShareAName(lists)
+	if at >= p.Agreed.From {
+		known.Timescales.List = p.Agreed.Timescales.List()
+	}
+	return known
 }
 
 // advance returns the reach that follows r, by the shards' accounts.
@@ -87,7 +99,7 @@ func (r reach) advance(topology *manage.Topology, now time.Time) reach {
 		return reach{Plan: r.Plan}
 	}
 	shipped, exist := shippedByAll(r.Plan, topology)
-	if from, ordered := orderedFrom(topology); exist && ordered && from <= shipped.To && shipped.To > r.Instant {
+	if exist && shipped.To > r.Instant && checkProvenance(topology, shipped.To) == nil {
 		r.Instant, r.Seen = shipped.To, kv.InstantOf(now)
 	}
 	return r
@@ -194,9 +206,13 @@ func judgeBackup(plan manage.BackupPlan, topology *manage.Topology, restorable r
 			h.Problem = fmt.Sprintf("%s has shipped nothing that is later than %v", topology.Name(i), logged)
 		}
 	}
-	_, shipped := shippedByAll(plan.Given, topology)
-	if _, ordered := orderedFrom(topology); shipped && !ordered && h.AgeSeconds > backupLate.Seconds() && h.Problem == "" {
-		h.Problem = fmt.Sprintf(unorderedShards, since)
+	if shipped, exist := shippedByAll(plan.Given, topology); exist && h.AgeSeconds > backupLate.Seconds() && h.Problem == "" {
+		switch err := checkProvenance(topology, shipped.To); {
+		case errors.Is(err, manage.ErrUnordered):
+			h.Problem = fmt.Sprintf(unorderedShards, since)
+		case err != nil:
+			h.Problem = fmt.Sprintf(unledShards, since)
+		}
 	}
 	return h
 }

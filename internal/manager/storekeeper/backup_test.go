@@ -69,3 +69,22 @@ func TestARemovedShardIsNoLossOfTheBackup(t *testing.T) {
 		}
 	}
 }
+
+func TestABackupAgesWhileItsShardsShipUnderDifferentLeaderships(t *testing.T) {
+	t.Parallel()
+	now := time.Unix(1_800_000_000, 0)
+	ago := func(seconds time.Duration) kv.Instant { return kv.InstantOf(now.Add(-seconds * time.Second)) }
+	plan, shards := manage.BackupPlan{Given: ago(600)}, &kv.Map{Epoch: 1, Shards: [][]string{{"127.0.0.1:1"}, {"127.0.0.1:2"}}}
+	present := kv.Tenure{Leadership: 2, Through: ago(1)}
+	for second, want := range map[kv.Tenure]float64{present: 1, {}: 1, {Leadership: 1, Through: ago(1)}: 30, {Leadership: 2, Through: ago(2)}: 30} {
+		topology := &manage.Topology{Map: shards}
+		for i, tenure := range []kv.Tenure{present, second} {
+			p := kv.BackupProgress{Plan: plan.Given, Base: 1, Instant: ago(1), Tenure: tenure}
+			topology.Shards = append(topology.Shards, kv.Inspection{Settings: kv.Settings{Map: shards}, Members: shards.Shards[i], Backup: p})
+		}
+		h := judgeBackup(plan, topology, reach{plan.Given, ago(30), ago(30)}.advance(topology, now), now)
+		if h.AgeSeconds != want || strings.Contains(h.Problem, "leading manager") != (want > 1) {
+			t.Errorf("with the tenure %v, the age is %v, and the problem %q", second, h.AgeSeconds, h.Problem)
+		}
+	}
+}

@@ -37,6 +37,8 @@ type BackupProgress struct {
 	Damaged Instant `cbor:",omitempty"`
 	// Agreed is the last Agreement that the chain has.
 	Agreed Agreement `cbor:",omitzero"`
+	// Tenure is that under which the last segment was put. A server of v0.9.0 gives none.
+	Tenure Tenure `cbor:",omitzero"`
 	// Fork is set if the chain began with one.
 	Fork Fork `cbor:",omitzero"`
 
@@ -52,6 +54,12 @@ type BackupProgress struct {
 	Contested bool `cbor:",omitempty"`
 	// Problem says why the last upload failed.
 	Problem string `cbor:",omitempty"`
+}
+
+// A Tenure says that the target shows a shard to have had its log up to an instant under one leadership of the managers.
+type Tenure struct {
+	Leadership uint64
+	Through    Instant
 }
 
 // Stopped reports whether the shard's last order, if any, was to make no backup.

@@ -92,6 +92,12 @@ func (c *Client) PlanBackup(ctx context.Context, address string, plan BackupPlan
 	return err
 }
 
+// PlanBackupAtLeader gives the plan to the leader of a shard of the client's map, through a follower if need be.
+func (c *Client) PlanBackupAtLeader(ctx context.Context, shard int, plan BackupPlan) error {
+	_, err := kv.CallShard(ctx, c.Client, shard, OpPlanBackup, plan)
+	return err
+}
+
 // Stop stops a shard of the client's map. It serves again in a new Generation.
 func (c *Client) Stop(ctx context.Context, shard int) error {
 	_, err := kv.CallShard(ctx, c.Client, shard, OpStop, struct{}{})

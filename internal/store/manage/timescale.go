@@ -2,7 +2,6 @@ package manage
 
 import (
 	"context"
-	"slices"
 
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/rpc"
@@ -23,14 +22,6 @@ type TimescaleReading struct {
 // Timescale asks a server to read its timescale.
 func (c *Client) Timescale(ctx context.Context, address string) (TimescaleReading, error) {
 	return kv.CallServer(ctx, c.Client, address, OpTimescale, struct{}{})
-}
-
-// ShareAName reports whether some name is in all of the lists. It does if there are none.
-func ShareAName(lists [][]string) bool {
-	inAll := func(name string) bool {
-		return !slices.ContainsFunc(lists, func(list []string) bool { return !slices.Contains(list, name) })
-	}
-	return len(lists) == 0 || slices.ContainsFunc(lists[0], inAll)
 }
 
 // OpWallClock asks a server for the time on its host.

@@ -149,5 +149,5 @@ func (c Catalog) Restores(at kv.Instant) bool {
 			}
 		}
 	}
-	return len(given) > 0 && inCommon(given, at, (*Chain).leadershipsAt) && inCommon(given, at, (*Chain).timescalesAt)
+	return len(given) > 0 && checkProvenance(given, at) == nil
 }

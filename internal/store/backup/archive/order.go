@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/manage"
@@ -14,9 +15,6 @@ import (
 
 // Each chain says on which timescales its commits were dated. If every shard's last commit up to an instant, and its
 // first after that, are on one timescale, then the shards passed the instant together. No other instant is offered.
-
-// ErrUnordered refuses an instant at which a restore might keep a client's later request and lose an earlier one.
-var ErrUnordered = errors.New("the shards could not compare their clocks then, or those disagreed, so a restore might keep a later request and lose an earlier one")
 
 // NoteAgreement records an Agreement in a chain. It must be called before any segment with its commit is put.
 func (a *Archive) NoteAgreement(ctx context.Context, chain string, agreed kv.Agreement) error {
@@ -61,27 +59,41 @@ func (c *Chain) timescalesAt(at kv.Instant) (names []string, said bool) {
 	return names, len(c.agreements) > 0 && at >= c.agreements[0].From
 }
 
-// inCommon reports whether the chains of some shards have one name in common, among those that say anything.
-func inCommon(given map[int]Source, at kv.Instant, namesAt func(*Chain, kv.Instant) ([]string, bool)) bool {
-	var lists [][]string
+// checkProvenance is manage.CheckProvenance for the shards that are given as of an instant.
+func checkProvenance(given map[int]Source, at kv.Instant) error {
+	var shards []manage.Provenance
 	for _, s := range given {
-		if names, said := namesAt(s.Chain, at); said {
-			lists = append(lists, names)
-		}
+		var p manage.Provenance
+		p.Leaderships.List, p.Leaderships.Said = s.leadershipsAt(at)
+		p.Timescales.List, p.Timescales.Said = s.timescalesAt(at)
+		shards = append(shards, p)
 	}
-	return len(given) < 2 || manage.ShareAName(lists)
+	return manage.CheckProvenance(shards)
 }
 
 // Check fails if the shards that can be given as of an instant must not be restored together.
 func (c Catalog) Check(at kv.Instant) error {
-	switch given := c.At(at); {
-	case !inCommon(given, at, (*Chain).leadershipsAt):
-		return fmt.Errorf("as of %v, the backup may have the shards of two clusters, since no one leader of the managers saw to them all; %s", at, c.Nearest(at))
-	case !inCommon(given, at, (*Chain).timescalesAt):
+	switch err := checkProvenance(c.At(at), at); {
+	case errors.Is(err, manage.ErrUnordered):
 		return fmt.Errorf("the order of the shards' writes around %v is not known: %w; %s; to restore it all the same, add --accept-reordering",
-			at, ErrUnordered, c.Nearest(at))
+			at, err, c.Nearest(at))
+	case err != nil:
+		return fmt.Errorf("as of %v, %w; %s", at, err, c.Nearest(at))
 	}
 	return nil
+}
+
+// CheckEnd fails if the shards' logs all go on for longer than a margin beyond Latest, and a restore refuses their end.
+func (c Catalog) CheckEnd(margin time.Duration) error {
+	latest, end := c.Latest(), kv.Instant(math.MaxUint64)
+	given := c.At(latest)
+	for _, s := range given {
+		end = min(end, s.Reach())
+	}
+	if len(given) == 0 || end.Time().Sub(latest.Time()) <= margin {
+		return nil
+	}
+	return c.Check(end)
 }
 
 // InAnyOrder returns a catalog that offers the instants whose order is not known too.

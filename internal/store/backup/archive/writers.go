@@ -35,11 +35,20 @@ func (t *Tenant) NoteTenure(ctx context.Context, a *Archive, chain string, after
 	if t.leadership == 0 || same && (t.tenure.repeated || t.tenure.after == after) {
 		return nil
 	}
-	err := a.putPacked(ctx, tenureName(chain, after, leadershipName(t.leadership)), nil)
-	if err == nil {
-		t.tenure = notedTenure{t.leadership, after, same}
+	if err := a.putPacked(ctx, tenureName(chain, after, leadershipName(t.leadership)), nil); err != nil {
+		t.tenure = notedTenure{} // The note may have landed, and would then have ended the last tenure.
+		return err
 	}
-	return err
+	t.tenure = notedTenure{t.leadership, after, same}
+	return nil
+}
+
+// Tenure returns what the tenant's notes show of its chain, which now ends at an instant.
+func (t *Tenant) Tenure(end kv.Instant) kv.Tenure {
+	if !t.tenure.repeated {
+		end = t.tenure.after // Another leadership may be named at the same place.
+	}
+	return kv.Tenure{Leadership: t.tenure.leadership, Through: end}
 }
 
 // A notedTenure is the last that a Tenant has put.

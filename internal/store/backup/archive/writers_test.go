@@ -11,6 +11,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
 )
 
 // shipOnly is ship while every other shard is down.
@@ -211,5 +212,36 @@ func TestPruningKeepsTheNotesThatItsInstantsNeed(t *testing.T) {
 	catalog := s.catalog()
 	if pruned := catalog[0]; len(pruned.agreements) != 2 || len(pruned.tenures) != 3 || !slices.Equal(catalog.Periods(), []kv.Period{{From: 90, To: 120}}) {
 		t.Errorf("%v and %v are left, which restore %v", pruned.agreements, pruned.tenures, catalog.Periods())
+	}
+}
+
+func TestANoteOfALatePlanThatLandsWithAnErrorEndsNoTenure(t *testing.T) {
+	t.Parallel()
+	s := found(t, 2).ship(3, 6)
+	present, chain := s.leadership, s.shards[0].Chain
+	s.leadership = numbers.Add(1)
+	must.Pass(t, s.leaders[0].Renew(t.Context(), s.Archive, chain, s.plan(), s.repeats))
+	late, place := tenureName(chain, 60, leadershipName(s.leadership)), s.place
+	must.Pass(t, s.putPacked(t.Context(), late, nil))
+	s.place = faulty{directory(s.location), func(string, string) error { return errors.New("the reply was lost") }}
+	if s.leaders[0].NoteTenure(t.Context(), s.Archive, chain, 60) == nil {
+		t.Fatal("the note did not fail")
+	}
+	s.place, s.leadership = place, present
+	for i := range s.shards {
+		must.Pass(t, s.leaders[i].Renew(t.Context(), s.Archive, s.shards[i].Chain, s.plan(), s.repeats))
+		s.shipShard(i, 6, 9)
+	}
+	s.wantFrom("", s, 90)
+}
+
+func TestAnEndThatNoLeadershipSawToIsReported(t *testing.T) {
+	t.Parallel()
+	s := found(t, 2).ship(3, 6)
+	must.Pass(t, s.catalog().CheckEnd(0))
+	s.shipShard(0, 6, 9)
+	s.elect().shipShard(1, 6, 9)
+	if err := s.catalog().CheckEnd(0); !errors.Is(err, manage.ErrTwoClusters) {
+		t.Errorf("the backup restores %v, and its end gives %v", s.catalog().Periods(), err)
 	}
 }
