@@ -1,6 +1,7 @@
 # Runs checks side by side, each on cores of its own, so that none can starve another.
 # A script sources this, calls `check` for each, longest first, and then `finish`.
-# Its first argument, if any, is the directory for the logs.
+# Its first argument, if any, is the directory for the logs. It may set `limit`, the minutes after
+# which a check is ended, and `prints`, to have each log printed as its check ends.
 
 out=${1:-$(mktemp -d)}
 mkdir -p "$out"
@@ -11,7 +12,7 @@ for range in $(taskset -cp $$ | sed 's/.*: //; s/,/ /g'); do
   free+=($(seq "${range%-*}" "${range#*-}"))
 done
 allowed=${#free[@]}
-names=()
+names=() limit=${limit:-240} prints=${prints:-}
 declare -A held=() # the cores of each running check, by its process id
 
 # check NAME CORES COMMAND... starts the command once that many cores are free.
@@ -35,8 +36,10 @@ record() {
   echo "at $began s, $name starts on cores $cores"
   echo "== $name: $*" >"$out/$name.log"
   # Bash has what it starts in the background ignore Ctrl-C, and env undoes that.
-  took=$({ time env --default-signal=INT,QUIT taskset -c "$cores" "$@" >>"$out/$name.log" 2>&1; } 2>&1) || verdict=FAIL
+  took=$({ time env --default-signal=INT,QUIT timeout --foreground -v -k 1m "${limit}m" taskset -c "$cores" "$@" >>"$out/$name.log" 2>&1; } 2>&1) || verdict=FAIL
+  if ((SECONDS - began > limit * 30)); then took+=", over half of its limit"; fi
   printf '%-4s  %-20s from %4d s for %s\n' "$verdict" "$name" "$began" "$took" >"$out/$name.verdict"
+  if [[ $prints ]]; then flock "$out" cat "$out/$name.log" "$out/$name.verdict"; fi
 }
 
 # reclaim takes back the cores of the checks that have ended, or else waits a moment.

@@ -3,12 +3,14 @@ package audit
 import (
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/placewell/placewell/e2e/audit/wire"
+	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/trial/local"
 )
 
@@ -140,6 +142,13 @@ func (r *rig) queueBehind(build string) (wait func()) {
 	})
 }
 
+func (r *rig) awaitQueued() {
+	r.await("the second deploy waits", func() bool {
+		rollouts := r.status().Rollouts
+		return len(rollouts) > 0 && rollouts[len(rollouts)-1].State == "queued"
+	})
+}
+
 // Requests of the first version outlast both cuts, and must end under its number.
 func TestRollbackOvertakesADrainAndADeploy(t *testing.T) {
 	fullOnly(t)
@@ -156,10 +165,7 @@ func TestRollbackOvertakesADrainAndADeploy(t *testing.T) {
 		overtaken := background(func(context.Context) { _ = r.try(r.deployment("d")...) }) // either status is true
 		dropped := r.queueBehind("a")
 		r.awaitCut(blue)
-		r.await("the second deploy waits", func() bool {
-			rollouts := r.status().Rollouts
-			return len(rollouts) > 0 && rollouts[len(rollouts)-1].State == "queued"
-		})
+		r.awaitQueued()
 		r.rollBack()
 		overtaken()
 		dropped()
@@ -174,6 +180,8 @@ func (r *rig) deployBad(build string, atCut func()) {
 	r.t.Helper()
 	blue := r.serving().Version
 	r.endRelease()
+	hold := wire.HoldFile(r.file(""), build) // Otherwise the rollback could come before the second command has begun.
+	must.Pass(r.t, os.WriteFile(hold, nil, 0o600))
 	judged := background(func(context.Context) {
 		if err := r.try(r.deployment(build)...); err == nil || !strings.Contains(err.Error(), "it was rolled back") {
 			r.t.Errorf("the deploy of %s gave %v", build, err)
@@ -183,6 +191,8 @@ func (r *rig) deployBad(build string, atCut func()) {
 	})
 	defer judged()
 	defer r.queueBehind("a")()
+	r.awaitQueued()
+	must.Pass(r.t, os.Remove(hold))
 	r.awaitCut(blue)
 	atCut()
 }

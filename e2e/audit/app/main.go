@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/placewell/placewell"
@@ -47,6 +48,9 @@ type module struct {
 
 func open(step int) func(context.Context, settings) (*module, error) {
 	return func(ctx context.Context, s settings) (*module, error) {
+		for ctx.Err() == nil && isHeld(s) {
+			time.Sleep(beat)
+		}
 		log, err := os.OpenFile(s.Log, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 		m := &module{step: step, log: log}
 		if err == nil && hasChores() {
@@ -54,6 +58,12 @@ func open(step int) func(context.Context, settings) (*module, error) {
 		}
 		return m, err
 	}
+}
+
+// isHeld reports whether a test keeps this build from opening.
+func isHeld(s settings) bool {
+	_, err := os.Stat(wire.HoldFile(filepath.Dir(s.Log), build))
+	return err == nil
 }
 
 func (m *module) Close() error { return m.log.Close() }

@@ -2,6 +2,7 @@
 package wire
 
 import (
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -123,3 +124,6 @@ type Event struct {
 	// Since is when the work outside requests began: the run, or the write.
 	Since time.Duration `json:",omitempty"`
 }
+
+// HoldFile names the file in a test's directory that keeps a build from opening for as long as it exists.
+func HoldFile(dir, build string) string { return filepath.Join(dir, "hold-"+build) }
