@@ -50,8 +50,10 @@ func TestUpgradeOpensEarlierDisks(t *testing.T) {
 // refusesBuildsOf starts with e's build of "both" as the one that served last, and ends with this release's.
 func refusesBuildsOf(r *rig, e *release) {
 	r.awaitProblem(e.refusal())
-	if got := r.send("/add/0/1"); got.outcome != "refused" {
-		r.t.Errorf("a request got %+v", got)
+	for _, path := range []string{"/add/0/1", "/.placewell/health"} {
+		if got := r.send(path); got.outcome != "refused" || !strings.Contains(got.body, "no version to serve") {
+			r.t.Errorf("%s got %+v", path, got)
+		}
 	}
 	r.says(r.deploy(r.binary("both")), e.refusal(), "build it again")
 	must.Pass(r.t, r.deploy(e.rebuilt("both")))

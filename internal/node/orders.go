@@ -80,7 +80,12 @@ func (n *node) heed(lost []kv.ShardID) {
 
 func (n *node) addVersion(release *control.Release, router *route.Router) {
 	n.routers[release.Version] = router
-	if err := n.gateway.AddVersion(release, router); err != nil {
+	// No process will ever serve a build that is refused, so the gateway must not hold requests for one, or seem healthy.
+	err := release.Program.CheckLibrary()
+	if err == nil {
+		err = n.gateway.AddVersion(release, router)
+	}
+	if err != nil {
 		slog.Error("cannot serve a version's routes", "version", release.Version, "cause", err)
 	}
 }
