@@ -108,7 +108,7 @@ func TestUpgradeThatStopsHalfWay(t *testing.T) {
 	must.Pass(t, r.deploy(r.binary("both")))
 	r.count(1, 2)
 	r.install(today(), "placewell")
-	if status := r.ok("status"); !strings.Contains(status, "6 on v0.9.0, 2 on v0.10.0") {
+	if status := r.ok("status"); !strings.Contains(status, "2 on v0.10.0, 6 on v0.9.0") {
 		t.Errorf("the status does not show the releases:\n%s", status)
 	}
 

@@ -71,7 +71,7 @@ func (g *Gateway) AddVersion(release *control.Release, router Router) error {
 	v := &version{
 		number: release.Version, router: router, mux: new(routeTable), traced: program.Traced, tellsCauses: program.TellCauses,
 		inHeader: []string{strconv.FormatUint(release.Version, 10)},
-		headers:  rolesOf(program), unrouted: map[string]*account{}, overlaps: program.Release >= releases.Current,
+		headers:  rolesOf(program), unrouted: map[string]*account{}, overlaps: program.Release > releases.OldestBuild,
 	}
 	v.settings = redact.ParseSettings(release.Config, program.Settings...)
 	for _, r := range program.Routes {
