@@ -8,10 +8,8 @@ import (
 	"encoding/base64"
 	"errors"
 	"strings"
-	"sync"
 
 	"github.com/placewell/placewell/internal/base/field"
-	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
 )
@@ -28,8 +26,6 @@ const (
 	cursorSecretSize = 32
 	maxCursor        = 2 * kv.MaxName
 )
-
-var cursorSecretKey = kv.Key{Space: "/cursors", Name: "secret"}
 
 // ErrBadCursor marks a cursor that no earlier page of the same listing gave.
 var ErrBadCursor = errors.New("the cursor does not come from an earlier page")
@@ -63,9 +59,6 @@ func (s *Session) openCursor(ctx context.Context, listing kv.Key, plainMark, cur
 	}
 	plain, err := aead.Open(nil, nil, data, listingName(listing))
 	if err != nil {
-		plain, err = ownCipher().Open(nil, nil, data, listingName(listing))
-	}
-	if err != nil {
 		return "", ErrBadCursor
 	}
 	in := field.Read(plain)
@@ -76,19 +69,18 @@ func listingName(listing kv.Key) []byte {
 	return append(field.AppendBytes(nil, []byte(listing.Space)), listing.Name...)
 }
 
-// cursorCipher reads the store's secret once. With create, it first stores one if there is none. Until there is one, it returns
-// a cipher that only this process has. A full store takes no secret, and a job that makes room there must still be able to scan.
+// cursorCipher reads the store's secret once. With create, it first stores one if there is none. Otherwise no cursor can be good.
 func (s *Session) cursorCipher(ctx context.Context, create bool) (cipher.AEAD, error) {
 	if known := s.sharedCipher.Load(); known != nil {
 		return *known, nil
 	}
-	secret, err := s.config.Store.Get(ctx, cursorSecretKey)
+	secret, err := s.config.Store.Get(ctx, kv.CursorSecret)
 	if err == nil && secret.Revision == 0 && create {
 		secret, err = s.createCursorSecret(ctx)
 	}
 	switch {
-	case errors.Is(err, kv.ErrFull), err == nil && secret.Revision == 0:
-		return ownCipher(), nil
+	case err == nil && secret.Revision == 0:
+		return nil, ErrBadCursor
 	case err != nil:
 		// The secret is no write of the request's, so the request's outcome stays known.
 		return nil, outcome.Refused("getting the secret that seals cursors: %s", err.Error())
@@ -103,14 +95,12 @@ func (s *Session) cursorCipher(ctx context.Context, create bool) (cipher.AEAD, e
 // createCursorSecret returns another process's secret if that came first. The write names no version, since any may read a page.
 func (s *Session) createCursorSecret(ctx context.Context) (kv.Record, error) {
 	secret := newSecret()
-	stored, won, err := s.config.Store.Swap(ctx, kv.Write{Key: cursorSecretKey, Value: secret})
+	stored, won, err := s.config.Store.Swap(ctx, kv.Write{Key: kv.CursorSecret, Value: secret})
 	if won {
 		stored.Value = secret
 	}
 	return stored, err
 }
-
-var ownCipher = sync.OnceValue(func() cipher.AEAD { return must.Get(newCipher(newSecret())) })
 
 func newSecret() []byte {
 	secret := make([]byte, cursorSecretSize)

@@ -29,18 +29,18 @@ func storeOfTwoCounters(t *testing.T) kv.Store {
 	return store
 }
 
-func TestAFullStoreCanBeScannedBeforeItHasASecret(t *testing.T) {
+// A full shard takes the secret, but a database with no room at all cannot.
+func TestNoCursorIsGivenThatAnotherProcessCouldNotOpen(t *testing.T) {
 	t.Parallel()
 	store := storeOfTwoCounters(t)
-	ctx := process(t, table.Config{Store: unwritable{store, kv.ErrFull}})
-	_, cursor, err := blue.Scan(ctx, "", 1)
+	full := table.Config{Store: unwritable{store, kv.ErrFull}}
+	if _, cursor, err := blue.Scan(process(t, full), "", 1); !errors.Is(err, outcome.ErrRefused) {
+		t.Errorf("with no secret in the store, got the cursor %q and %v", cursor, err)
+	}
+	_, cursor, err := blue.Scan(process(t, table.Config{Store: store}), "", 1)
 	must.Pass(t, err)
-	for _, when := range []string{"while it is full", "once another process has stored the secret"} {
-		if page, _, err := blue.Scan(ctx, cursor, 1); len(page) != 1 {
-			t.Errorf("%s, the second page is %v, %v", when, page, err)
-		}
-		_, _, err := blue.Scan(process(t, table.Config{Store: store}), "", 1)
-		must.Pass(t, err)
+	if page, _, err := blue.Scan(process(t, full), cursor, 1); len(page) != 1 {
+		t.Errorf("in another process, the second page is %v, %v", page, err)
 	}
 }
 

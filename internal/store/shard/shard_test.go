@@ -163,6 +163,10 @@ func TestAFullDiskRefusesOnlyNewData(t *testing.T) {
 	if next.Sequence, next.Delete = 2, true; tb.swap(next).Status != kv.OK || tb.count(recordTag) != 0 {
 		t.Error("a delete was not applied")
 	}
+	secret := kv.Request{Ticket: kv.Ticket{Client: 1, Sequence: 3}, Write: kv.Write{Key: kv.CursorSecret, Value: []byte("secret")}}
+	if answer := tb.swap(secret); answer.Status != kv.OK {
+		t.Errorf("the secret without which nothing can be scanned got %+v", answer)
+	}
 }
 
 // A database with rows is taken for some cluster's shard.
