@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"time"
@@ -41,8 +42,15 @@ func logsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		for q := (logbook.Query{Contains: *contains, Limit: max(*limit, 0)}); ; q.Limit = followLimit {
-			for _, line := range fleet.next(ctx, machines, q) {
+		for q, first := (logbook.Query{Contains: *contains, Limit: max(*limit, 0)}), true; ; q.Limit, first = followLimit, false {
+			lines, shortened := fleet.next(ctx, machines, q)
+			switch {
+			case shortened && !first:
+				fmt.Fprintf(cmd.ErrOrStderr(), "over %d lines came at once, and the earlier ones are left out; narrow them with --contains\n", q.Limit)
+			case shortened && !cmd.Flags().Changed("lines"):
+				fmt.Fprintf(cmd.ErrOrStderr(), "these are only the last %d lines; ask for more with --lines\n", q.Limit)
+			}
+			for _, line := range lines {
 				if !*asJSON {
 					fmt.Fprintf(o.out, "%s  %s\n", printable(line.Machine), printable(line.Text))
 				} else if err := json.NewEncoder(o.out).Encode(line); err != nil {
@@ -79,11 +87,11 @@ type fleetLogs struct {
 	failing map[string]bool
 }
 
-// next returns the last q.Limit of the lines that are new since the last call.
-func (f *fleetLogs) next(ctx context.Context, machines []admin.Machine, q logbook.Query) (all []machineLine) {
+// next returns the last q.Limit of the lines that are new since the last call, and whether there were more.
+func (f *fleetLogs) next(ctx context.Context, machines []admin.Machine, q logbook.Query) (all []machineLine, shortened bool) {
 	answers, errs := askMachines(ctx, machines, func(ctx context.Context, m admin.Machine) ([]logbook.Line, error) {
-		// Even when no line is wanted, the last one says where to go on from.
-		return f.client.Search(ctx, m.Name, m.Address, logbook.Query{After: f.read[m.Name], Contains: q.Contains, Limit: max(q.Limit, 1)})
+		// One more line shows whether some are left out. Even when none is wanted, it says where to go on from.
+		return f.client.Search(ctx, m.Name, m.Address, logbook.Query{After: f.read[m.Name], Contains: q.Contains, Limit: min(q.Limit, math.MaxInt-1) + 1})
 	})
 	for i, m := range machines {
 		if errs[i] != nil && !f.failing[m.Name] && ctx.Err() == nil {
@@ -95,5 +103,5 @@ func (f *fleetLogs) next(ctx context.Context, machines []admin.Machine, q logboo
 		}
 	}
 	slices.SortStableFunc(all, func(a, b machineLine) int { return a.Time.Compare(b.Time) })
-	return all[max(0, len(all)-q.Limit):]
+	return all[max(0, len(all)-q.Limit):], len(all) > q.Limit
 }

@@ -57,7 +57,7 @@ func taskListCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	state := stateFlag(cmd, queue.Failed, queue.Held, queue.Waiting, queue.Running)
-	limit := cmd.Flags().Uint("limit", 100, "list at most so many, or all with 0")
+	limit := cmd.Flags().Uint("limit", 0, "list at most so many (default all)")
 	key := cmd.Flags().String("key", "", "list the tasks with this key in the order in which they run, whatever their states")
 	cmd.MarkFlagsMutuallyExclusive("key", "state")
 	return query(cmd, func(ctx context.Context, o operator) ([]listedTask, error) {
@@ -68,6 +68,10 @@ func taskListCommand() *cobra.Command {
 		tasks := []listedTask{}
 		var keyErr error
 		list := func(t queue.Task) bool {
+			if *limit != 0 && uint(len(tasks)) == *limit {
+				fmt.Fprintf(cmd.ErrOrStderr(), "there are more than these %d tasks; leave out --limit to list them all\n", *limit)
+				return false
+			}
 			listed := listedTask{ID: t.ID, Key: *key, State: state.String(), Time: t.Time.Time(), Attempts: t.Attempts, Cause: t.Cause}
 			if *key != "" {
 				listed.State = t.State.String()
@@ -78,7 +82,7 @@ func taskListCommand() *cobra.Command {
 				listed.Argument = forms[0].Value
 			}
 			tasks = append(tasks, listed)
-			return uint(len(tasks)) != *limit && keyErr == nil
+			return keyErr == nil
 		}
 		if *key != "" {
 			err = queue.EachWithKey(ctx, store, o.args[0], *key, list)

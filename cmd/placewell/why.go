@@ -36,6 +36,8 @@ type failureStory struct {
 	Logs  []machineLine `json:"logs,omitempty"`
 	// Unanswered says why each of these machines could not be asked.
 	Unanswered map[string]string `json:"unanswered,omitempty"`
+	// Shortened is set if some machine gave as many records or lines as it may.
+	Shortened bool `json:"shortened,omitempty"`
 }
 
 type failurePart struct {
@@ -44,14 +46,15 @@ type failurePart struct {
 }
 
 func whyCommand() *cobra.Command {
-	return query(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "why [REQUEST-ID]",
 		Short: "Say why a request failed, or list the latest failure of each kind",
 		Long: `Say why a request failed: its version, the machines and modules that its failure
 passed through, the cause, and what was logged. The ID is in the response's header
 ` + gateway.RequestIDHeader + `. Without one, list the latest failure of each kind.`,
 		Args: cobra.MaximumNArgs(1),
-	}, func(ctx context.Context, o operator) (failureStory, error) {
+	}
+	return query(cmd, func(ctx context.Context, o operator) (failureStory, error) {
 		id := strings.Join(o.args, "")
 		if len(o.args) > 0 && !gateway.ValidRequestID(id) {
 			return failureStory{}, fmt.Errorf("no gateway accepts %q as an ID; use the one in the response's %s", id, gateway.RequestIDHeader)
@@ -63,6 +66,10 @@ passed through, the cause, and what was logged. The ID is in the response's head
 		client := logbook.NewClient(o.Dialer)
 		defer client.Close()
 		story := gatherStory(ctx, client, status.Machines, id)
+		if story.Shortened {
+			fmt.Fprintf(cmd.ErrOrStderr(), "there may be more: each machine gives at most %d failures and %d lines; `placewell logs --contains TEXT` finds the rest\n",
+				recordsPerMachine, linesPerMachine)
+		}
 		if id != "" && len(story.Parts)+len(story.Logs) == 0 {
 			return story, partial{errors.New("no machine that answered remembers a failure of this request: " +
 				"it succeeded, or later failures of its kind have pushed it out, or its nodes have restarted")}
@@ -74,6 +81,7 @@ passed through, the cause, and what was logged. The ID is in the response's head
 func gatherStory(ctx context.Context, client logbook.Client, machines []admin.Machine, id string) failureStory {
 	stories, errs := askMachines(ctx, machines, func(ctx context.Context, m admin.Machine) (s failureStory, _ error) {
 		records, err := client.Failures(ctx, m.Name, m.Address, failure.Query{RequestID: id, Limit: recordsPerMachine})
+		s.Shortened = len(records) == recordsPerMachine
 		for _, r := range records {
 			s.Parts = append(s.Parts, failurePart{m.Name, r})
 		}
@@ -81,6 +89,7 @@ func gatherStory(ctx context.Context, client logbook.Client, machines []admin.Ma
 			return s, err
 		}
 		lines, err := client.Search(ctx, m.Name, m.Address, logbook.Query{Contains: id, WholeWord: true, Limit: linesPerMachine})
+		s.Shortened = s.Shortened || len(lines) == linesPerMachine
 		for _, line := range lines {
 			s.Logs = append(s.Logs, machineLine{m.Name, line})
 		}
@@ -88,6 +97,7 @@ func gatherStory(ctx context.Context, client logbook.Client, machines []admin.Ma
 	})
 	all := failureStory{RequestID: id, Parts: []failurePart{}, Unanswered: map[string]string{}}
 	for i, s := range stories {
+		all.Shortened = all.Shortened || s.Shortened
 		if all.Parts, all.Logs = append(all.Parts, s.Parts...), append(all.Logs, s.Logs...); errs[i] != nil {
 			all.Unanswered[machines[i].Name] = errs[i].Error()
 		}

@@ -144,6 +144,21 @@ func TestAnOperatorRetriesAndDropsTasksThatGaveUp(t *testing.T) {
 	r.prints("task drop "+plainTask+" "+ids[11], "audit")
 }
 
+func TestAListOfTasksIsWholeUnlessItIsLimited(t *testing.T) {
+	t.Parallel()
+	r := newErrands(t, local.Options{Machines: 1})
+	numbers := make([]int, 101)
+	for i := range numbers {
+		numbers[i] = i
+	}
+	r.giveUp(numbers...)
+	for want, flags := range map[int][]string{101: nil, 7: {"--limit", "7"}} {
+		if listed := strings.Count(r.ok(append([]string{"task", "list", plainTask}, flags...)...), "the printer is on fire"); listed != want {
+			t.Errorf("with %q, %d tasks are listed", flags, listed)
+		}
+	}
+}
+
 func TestABuildMustBeAbleToReadTheStoredTasks(t *testing.T) {
 	t.Parallel()
 	r := newErrands(t, local.Options{Machines: 1})
