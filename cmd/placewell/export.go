@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -31,8 +32,7 @@ func exportKey(key string) exportedKey {
 
 type exportedRecord struct {
 	exportedKey
-	Schema any `json:"schema"`
-	Value  any `json:"value"`
+	agenttable.Exported
 }
 
 type exportedQuantity struct {
@@ -48,7 +48,8 @@ func exportCommand() *cobra.Command {
 		Short: "Print every record of a table, as one line of JSON each",
 		Long: `Print every record of a table as {"key": ..., "schema": ..., "value": ...}, one on each
 line and in no useful order. A value is as it is stored, in the schema of that number, which
-may differ between records. The store paces the reading, so that requests are not slowed.
+may differ between records, and without its erased fields. The store paces the reading, so
+that requests are not slowed.
 
 A record that exists for the whole export appears once, with a value that it had during
 the export. For the whole store at one instant, use "placewell backup store".`,
@@ -72,9 +73,9 @@ the export. For the whole store at one instant, use "placewell backup store".`,
 }
 
 func exportCounter(ctx context.Context, store kv.Store, name string, out io.Writer) error {
-	exists := false
+	hasKeys := false
 	err := store.Scan(ctx, kv.CounterPrefix+name, func(key string, record kv.Record) error {
-		exists = true
+		hasKeys = true
 		least, most := kv.Bounds(record)
 		line, err := jsonLine(exportedQuantity{exportKey(key), least, most})
 		if err == nil && most > 0 {
@@ -85,7 +86,7 @@ func exportCounter(ctx context.Context, store kv.Store, name string, out io.Writ
 	switch {
 	case err != nil:
 		return fmt.Errorf("the export is incomplete: %w", err)
-	case !exists:
+	case !hasKeys:
 		return fmt.Errorf("counter %q has no keys, or there is no such counter", name)
 	}
 	return nil
@@ -93,10 +94,17 @@ func exportCounter(ctx context.Context, store kv.Store, name string, out io.Writ
 
 // export goes on past a record that cannot be read, and then fails.
 func export(ctx context.Context, store kv.Store, table schema.Summary, out io.Writer) error {
+	if err := checkShown(table); err != nil {
+		return err
+	}
+	layouts := map[uint64]*schema.Layout{}
+	for number, fields := range table.Fields {
+		layouts[number] = schema.LayoutOf(fields)
+	}
 	var written, unreadable int
 	var firstProblem error
 	err := store.Scan(ctx, table.Name, func(key string, record kv.Record) error {
-		line, err := exportLine(table, key, record.Value)
+		line, err := exportLine(table, layouts, key, record.Value)
 		if err != nil {
 			unreadable++
 			firstProblem = cmp.Or(firstProblem, fmt.Errorf("key %.80q: %w", key, err))
@@ -111,18 +119,20 @@ func export(ctx context.Context, store kv.Store, table schema.Summary, out io.Wr
 		return fmt.Errorf("the export is incomplete: %w", err)
 	case unreadable > 0:
 		return fmt.Errorf("the export lacks %d records that cannot be read, of which the first has %w", unreadable, firstProblem)
-	case written == 0 && len(table.Stored) == 0:
-		return noRecords(table.Name)
+	case written == 0 && !isKnown(table):
+		return noTable(ctx, store, table.Name)
 	}
 	return nil
 }
 
-func exportLine(table schema.Summary, key string, stored []byte) (string, error) {
-	forms, err := inspectRecord(table, stored)
+func exportLine(table schema.Summary, layouts map[uint64]*schema.Layout, key string, stored []byte) (string, error) {
+	record, err := showStored(table, stored, func(record []byte) (agenttable.Exported, error) {
+		return agenttable.Export(record, table.Numbers, layouts)
+	})
 	if err != nil {
 		return "", err
 	}
-	return jsonLine(exportedRecord{exportKey(key), forms[0].Schema, forms[0].Value})
+	return jsonLine(exportedRecord{exportKey(key), record})
 }
 
 func jsonLine(value any) (string, error) {
@@ -133,15 +143,43 @@ func jsonLine(value any) (string, error) {
 	return line.String(), err
 }
 
-func noRecords(table string) error {
-	return fmt.Errorf("table %q has no records, or there is no such table; to read a counter, use `placewell export --counter`", table)
+func isKnown(table schema.Summary) bool { return table.Declared || len(table.Stored) > 0 }
+
+// noTable is the error for a name that has no records, and that no version has given to a table.
+func noTable(ctx context.Context, store kv.Store, name string) error {
+	errFound := errors.New("found")
+	switch err := store.Scan(ctx, kv.CounterPrefix+name, func(string, kv.Record) error { return errFound }); {
+	case errors.Is(err, errFound):
+		return fmt.Errorf("%q is a counter, and no table; read it with `placewell export %[1]s --counter`", name)
+	case err != nil:
+		return err
+	}
+	return fmt.Errorf("there is no table %q; `placewell tables` lists them", name)
 }
 
 // inspectRecord returns at least one form.
 func inspectRecord(table schema.Summary, stored []byte) ([]agenttable.StoredForm, error) {
-	forms, err := agenttable.Inspect(stored, table.Numbers)
-	if err != nil {
-		return nil, fmt.Errorf("the record has %d bytes, which cannot be read: %w", len(stored), err)
+	return showStored(table, stored, func(record []byte) ([]agenttable.StoredForm, error) { return agenttable.Inspect(record, table.Numbers) })
+}
+
+// showStored is the only way from a stored record to an operator. A restore can bring back erased values, and only a sweep deletes them again.
+func showStored[T any](table schema.Summary, stored []byte, describe func(record []byte) (T, error)) (shown T, _ error) {
+	if err := checkShown(table); err != nil {
+		return shown, err
 	}
-	return forms, nil
+	record, err := agenttable.WithoutErased(stored, table.Erasing)
+	if err == nil {
+		shown, err = describe(record)
+	}
+	if err != nil {
+		return shown, fmt.Errorf("the record has %d bytes, which cannot be read: %w", len(stored), err)
+	}
+	return shown, nil
+}
+
+func checkShown(table schema.Summary) error {
+	if table.Withheld != "" {
+		return fmt.Errorf("the records of table %q are not shown, because %s", table.Name, table.Withheld)
+	}
+	return nil
 }

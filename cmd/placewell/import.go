@@ -3,7 +3,6 @@ package main
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -11,7 +10,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
@@ -22,6 +20,7 @@ import (
 	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/base/textfile"
+	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/pki"
@@ -38,6 +37,9 @@ const (
 	// importPatience is how long a batch is tried, as across a deploy or a shard's election.
 	importPatience = 30 * time.Second
 )
+
+// byteOrderMark begins a line where two files have been joined.
+var byteOrderMark = []byte("\ufeff")
 
 func importCommand() *cobra.Command {
 	var batch agenttable.ImportBatch
@@ -111,6 +113,8 @@ type importer struct {
 	file  *os.File
 	batch agenttable.ImportBatch
 	conn  *rpc.Conn // to a process of the serving version, or nil
+	// holder is nil while the lines are only checked.
+	holder *importHolder
 	// effects counts the lines of the last pass.
 	effects map[agenttable.ImportEffect]int
 }
@@ -151,8 +155,15 @@ func (i *importer) check(ctx context.Context) error {
 
 func (i *importer) load(ctx context.Context) error {
 	checked, loaded := i.count(), 0
-	i.batch.Write = true
-	sameGeneration, err := i.keepToGeneration(ctx)
+	store, err := i.store(ctx)
+	if err != nil {
+		return fmt.Errorf("nothing was imported: %w", err)
+	}
+	i.holder = &importHolder{store: store, table: i.batch.Table}
+	sameGeneration, err := store.KeepToGeneration(ctx) // A store that goes back may lose the first records.
+	if err == nil {
+		err = patiently(ctx, i.holder.dismissEarlier)
+	}
 	if err != nil {
 		return fmt.Errorf("nothing was imported: %w", err)
 	}
@@ -163,6 +174,9 @@ func (i *importer) load(ctx context.Context) error {
 		loaded++
 		return nil
 	})
+	if unended := i.holder.end(ctx); unended != nil {
+		err = errors.Join(err, fmt.Errorf("until then, some more may yet be written: %w", unended))
+	}
 	if err == nil && loaded != checked {
 		err = errors.New("the file has changed since it was checked")
 	}
@@ -173,15 +187,6 @@ func (i *importer) load(ctx context.Context) error {
 		return fmt.Errorf("the import is incomplete: at least the first %d of %d records were written; run it again to finish: %w", loaded, checked, err)
 	}
 	return nil
-}
-
-// keepToGeneration returns a check that fails if the store has gone back meanwhile, and so may have lost the first records.
-func (i *importer) keepToGeneration(ctx context.Context) (func(context.Context) error, error) {
-	store, err := i.store(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return store.KeepToGeneration(ctx)
 }
 
 // pass sends every line that is not blank, and gives visit the results in order.
@@ -200,7 +205,7 @@ func (i *importer) pass(ctx context.Context, visit func(number int, line agentta
 				break
 			}
 			number++
-			if line := bytes.TrimSpace(lines.Bytes()); len(line) > 0 {
+			if line := bytes.TrimSpace(bytes.TrimPrefix(lines.Bytes(), byteOrderMark)); len(line) > 0 {
 				numbers, i.batch.Lines, size = append(numbers, number), append(i.batch.Lines, bytes.Clone(line)), size+len(line)
 			}
 		}
@@ -224,7 +229,11 @@ func (i *importer) send(ctx context.Context) (result agenttable.ImportResult, er
 	var last error
 	for began := time.Now(); time.Since(began) < importPatience; sleep.For(ctx, 500*time.Millisecond) {
 		if err = i.dial(ctx); err == nil {
-			result, err = agenttable.OpImport.Call(ctx, i.conn, i.batch)
+			err = i.holder.attempt(ctx, func(holder uint64) (err error) {
+				i.batch.Holder = holder
+				result, err = agenttable.OpImport.Call(ctx, i.conn, i.batch)
+				return err
+			})
 		}
 		if ctx.Err() != nil || !errors.Is(err, outcome.ErrRefused) && !errors.Is(err, outcome.ErrUnknown) {
 			return result, err
@@ -246,21 +255,36 @@ func (i *importer) dial(ctx context.Context) error {
 	case status.Serving == 0:
 		return errors.New("no version serves; deploy a program that declares the table first")
 	}
-	var processes []admin.Process
-	for _, machine := range status.Machines {
-		processes = append(processes, machine.Processes...)
-	}
-	processes = slices.DeleteFunc(processes, func(p admin.Process) bool { return p.Version != status.Serving || p.Address == "" })
+	processes := fittest(status, i.batch.Table)
 	if len(processes) == 0 {
 		return outcome.Refused("no process of version %d runs", status.Serving)
 	}
 	address, target := processes[rand.N(len(processes))].Address, rpc.Target{Role: pki.Process, Service: agenttable.ImportService, Version: status.Serving}
 	if i.conn, err = i.Dialer.Dial(ctx, address, target); err != nil {
-		if library, _ := i.Dialer.AskRelease(ctx, address, target); cmp.Or(library, release.Current) < release.Current {
-			return fmt.Errorf("version %d was built with the library of %s; deploy a build made with %s first", status.Serving, library, release.Current)
+		return err
+	}
+	if library := i.conn.Release(); library < release.Current {
+		return fmt.Errorf("version %d was built with the library of %s; deploy a build made with %s first", status.Serving, library, release.Current)
+	}
+	return nil
+}
+
+// fittest returns the processes of the serving version that are the fittest to run a table's conversions and marshalling methods.
+func fittest(status admin.Status, table string) (processes []admin.Process) {
+	best := control.HasNoUser
+	for _, machine := range status.Machines {
+		for _, p := range machine.Processes {
+			fitness := (&control.ProcessStatus{Writes: p.Writes, Reads: p.Reads}).Fitness(table)
+			switch {
+			case p.Version != status.Serving || p.Address == "" || fitness < best:
+			case fitness > best:
+				best, processes = fitness, []admin.Process{p}
+			default:
+				processes = append(processes, p)
+			}
 		}
 	}
-	return err
+	return processes
 }
 
 func (i *importer) hangUp() {

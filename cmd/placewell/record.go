@@ -28,6 +28,8 @@ type storedRecord struct {
 	Value  any          `json:"value,omitempty"`
 	Forms  []storedForm `json:"forms,omitempty"`
 	Keys   []string     `json:"keys,omitempty"`
+	// More is set if the table has other keys too.
+	More bool `json:"more,omitempty"`
 
 	table schema.Summary
 }
@@ -39,15 +41,16 @@ type storedForm struct {
 }
 
 func recordCommand() *cobra.Command {
-	return query(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "record TABLE [KEY]",
 		Short: "Print a record of a table, or some of the table's keys",
-		Long: `Print a record as JSON, as it is stored. The read is linearizable, and needs neither the
+		Long: `Print a record as JSON, as it is stored but for erased fields. The read is linearizable, and needs neither the
 program nor its types. Bytes are in base64. If the table may hold another schema than the
 program's own, a first line names the record's. --json always gives that, and the revision.
 Without a key, list a few keys. "placewell export" prints them all.`,
 		Args: cobra.RangeArgs(1, 2),
-	}, func(ctx context.Context, o operator) (r storedRecord, err error) {
+	}
+	return query(cmd, func(ctx context.Context, o operator) (r storedRecord, err error) {
 		r.Table = o.args[0]
 		if r.table, err = o.table(ctx, r.Table); err != nil {
 			return r, err
@@ -62,6 +65,9 @@ Without a key, list a few keys. "placewell export" prints them all.`,
 			}
 			return r.read(ctx, store, o.args[1])
 		})
+		if r.More {
+			fmt.Fprintf(cmd.ErrOrStderr(), "these are only %d of the keys; `placewell export %s` prints every record\n", sampleKeys, r.Table)
+		}
 		return r, err
 	}, showRecord)
 }
@@ -70,6 +76,9 @@ func (r *storedRecord) read(ctx context.Context, store kv.Store, key string) err
 	record, err := store.Get(ctx, kv.Key{Space: r.Table, Name: key})
 	if err != nil {
 		return err
+	}
+	if record.Revision == 0 && !isKnown(r.table) {
+		return noTable(ctx, store, r.Table)
 	}
 	if record.Revision == 0 {
 		return fmt.Errorf("table %q has no record with the key %q; `placewell record %[1]s` lists some keys", r.Table, key)
@@ -88,16 +97,17 @@ func (r *storedRecord) read(ctx context.Context, store kv.Store, key string) err
 func (r *storedRecord) listKeys(ctx context.Context, store kv.Store) error {
 	enough := errors.New("enough")
 	err := store.Scan(ctx, r.Table, func(name string, _ kv.Record) error {
-		if r.Keys = append(r.Keys, name); len(r.Keys) == sampleKeys {
+		if r.More = len(r.Keys) == sampleKeys; r.More {
 			return enough
 		}
+		r.Keys = append(r.Keys, name)
 		return nil
 	})
 	switch {
 	case err != nil && !errors.Is(err, enough):
 		return err
-	case len(r.Keys) == 0:
-		return noRecords(r.Table)
+	case len(r.Keys) == 0 && !isKnown(r.table):
+		return noTable(ctx, store, r.Table)
 	}
 	slices.Sort(r.Keys)
 	return nil
@@ -107,7 +117,7 @@ func showRecord(out io.Writer, r storedRecord) {
 	for _, key := range r.Keys {
 		fmt.Fprintln(out, strconv.Quote(key))
 	}
-	if r.Keys == nil {
+	if r.Forms != nil {
 		if r.table.Mixed || r.table.Number != nil && r.Schema != any(*r.table.Number) {
 			fmt.Fprintf(out, "in schema %v:\n", r.Schema)
 		}

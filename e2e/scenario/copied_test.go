@@ -211,4 +211,7 @@ func TestAnImportIsCheckedFirstAndKeepsIndexesRight(t *testing.T) {
 		r.expectBody("/do/list/"+origin, want)
 	}
 	r.copiesShow("lane-100", "Origin:moved ")
+	if audited := r.ok("audit"); !strings.Contains(audited, `; import into "lanes"`) {
+		t.Errorf("no server has logged the import's writes:\n%s", audited)
+	}
 }

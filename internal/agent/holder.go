@@ -7,7 +7,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/table"
 )
 
-// holderKey is the metadata that names a run of a job. It travels with the run's calls,
+// holderKey is the metadata that names a run of a job, or of an import. It travels with the run's calls,
 // so the store refuses a former holder's writes in whichever process they are made.
 //
 // Every context that comes from the run's names it for good, also in a goroutine that a method leaves behind. Nothing
@@ -20,6 +20,13 @@ func heldBy(holder uint64) *metadata {
 		return nil
 	}
 	return &metadata{values: map[string]string{holderKey: strconv.FormatUint(holder, 10)}}
+}
+
+// HeldContext is Context for work whose writes the store refuses once holder has been dismissed.
+func (a *Agent) HeldContext(parent context.Context, holder uint64) context.Context {
+	ctx := a.Context(parent)
+	frameOf(ctx).scope.metadata = heldBy(holder)
+	return ctx
 }
 
 // authorOf returns whose the writes of ctx's work are. A replica that cannot resume keeps its version

@@ -155,3 +155,13 @@ func TestAMethodThatItsJobGaveUpOnIsStillTheRuns(t *testing.T) {
 		t.Errorf("the former run's method wrote with %v", err)
 	}
 }
+
+func TestTheStoreRefusesAnImportsDismissedHolder(t *testing.T) {
+	store := memory.New()
+	p := start(t, store, module(outer, write), module(inner, write))
+	p.run(stage(control.Alone), 0, 1)
+	former, next := p.HeldContext(t.Context(), 3), p.HeldContext(t.Context(), 5)
+	must.Pass(t, write(former))
+	must.Pass(t, store.Dismiss(t.Context(), 3))
+	expectTakenOver(former, t, next, p.ctx)
+}

@@ -117,6 +117,7 @@ func describeMachine(n fleet.Node, programs map[control.Version]*control.Program
 		for _, p := range v.Processes {
 			process := admin.Process{
 				Version: v.Version, PID: p.PID, Address: p.Address, Crashes: p.Crashes, LastCrash: p.LastCrash, Problem: p.Problem,
+				Writes: p.Writes, Reads: p.Reads,
 			}
 			for _, running := range p.Running {
 				if program := programs[v.Version]; program != nil && running.Module >= 0 && running.Module < len(program.Modules) {

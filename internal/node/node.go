@@ -159,10 +159,14 @@ func Run(ctx context.Context, config Config) error {
 	defer n.gateway.Close()
 	n.mirror.Gateway, n.mirror.Source = n.gateway, scratch.ReadOnly(n.store)
 	defer n.mirror.Follow(0, nil)
+	witness, err := auditlog.NewWitness(ctx, slog.Default(), config.Member.Dir, auditlog.ToLeader(n.dialer, config.Member.Managers))
+	if err != nil {
+		return err
+	}
 	n.supervisor = supervisor.New(supervisor.Config{
 		Machine: config.Machine, Listen: config.Members.Addr().String(), Dialer: n.dialer, Queueing: n.gateway.TakeQueueing,
 		Blobs: blobs, Locks: locks, Logs: config.Logs, Credential: forProcesses, NoReserve: config.NoReserve, Notices: &n.notices, Changed: n.notify,
-		Copies: copies,
+		Copies: copies, Witness: witness.See,
 	})
 	n.standing.doubt = n.supervisor.Doubt
 	n.standing.publish = func(rights lease.Rights) {
@@ -174,10 +178,6 @@ func Run(ctx context.Context, config Config) error {
 	config.Metrics.Add(n.measure)
 	config.Metrics.Add(n.copier.Measure)
 	n.addProgramMetrics(config.Metrics)
-	witness, err := auditlog.NewWitness(ctx, slog.Default(), config.Member.Dir, auditlog.ToLeader(n.dialer, config.Member.Managers))
-	if err != nil {
-		return err
-	}
 	members := &rpc.Server{Credential: credential, Incarnation: config.Machine.Incarnation, Witness: witness.See}
 	reach.Serve(members, n.dialer)
 	n.reach = reach.Checker{Dialer: n.dialer, Server: members, Listen: n.supervisor.ListenForPeers, Changed: n.noteReach}

@@ -205,7 +205,7 @@ func join(ctx context.Context, node *rpc.Conn, program *decl.Program, datagrams 
 	m.watchdog = m.agent.NewWatchdog(m.router)
 	m.growth.Calls = m.watchdog.LiveCalls
 	m.server = &rpc.Server{Credential: m.credential, Datagrams: datagrams, Version: release.Version, Incarnation: setup.Incarnation, DrainOver: drainOver}
-	m.server.Pressure = new(cores.Gauge).Pressure
+	m.server.Pressure, m.server.Witness = new(cores.Gauge).Pressure, m.witness
 	m.server.Handle(route.Service, []pki.Role{pki.Node, pki.Process}, func(context.Context, rpc.Peer) rpc.Handler { return m.watchdog.Serve })
 	profiling.Serve(ctx, m.server)
 	scrape.Serve(m.server)

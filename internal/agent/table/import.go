@@ -4,29 +4,30 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/base64"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
-	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
-// An import is made by a process of the serving version, as if the program had called Put for each line. So schemas,
-// indexes, erasures, limits and the store's floor apply to it as they do to any write.
+// An import is made by a process of the serving version, through the code of Put. So schemas, indexes, erasures,
+// expiry, limits and the store's floor apply to it as they do to any write.
 
 // ImportService is offered to admins by each process.
 const ImportService = "import"
 
-// OpImport checks or loads some lines. It may be repeated. Its own error concerns no one line.
-const OpImport = rpc.Op[ImportBatch, ImportResult](1)
+const (
+	// OpImport checks or loads some lines. Its own error concerns no one line. Unless that is a refusal, writes may still be on their way.
+	OpImport = rpc.Op[ImportBatch, ImportResult](2)
+	// OpImportUnheld is what v0.9.0 asked in its place, for writes that nobody could stop.
+	OpImportUnheld = rpc.Op[ImportBatch, ImportResult](1)
+)
 
 // importers is how many lines are under way at once, so that requests are not crowded out.
 const importers = 128
@@ -35,11 +36,15 @@ const importers = 128
 type ImportBatch struct {
 	Table string
 	Lines [][]byte
-	// Write is false if the lines are only to be checked. Replace allows a line to differ from the record that is there.
-	Write, Replace bool
+	// Holder is that of the writes, as in kv.Write, or 0 if the lines are only to be checked.
+	Holder uint64
+	// Replace allows a line to differ from the record that is there.
+	Replace bool
 	// Ignore has the paths of undeclared fields to leave out.
 	Ignore []string
 }
+
+func (b *ImportBatch) writes() bool { return b.Holder != 0 }
 
 // An ImportResult has one ImportedLine for each line.
 type ImportResult struct{ Lines []ImportedLine }
@@ -64,7 +69,8 @@ const (
 	Replaced
 )
 
-// Import serves OpImport. The context must be one in which tables can be used.
+// Import serves OpImport. The context must be one in which tables can be used, and whose author has the batch's holder.
+// It begins no line once one has failed.
 func Import(ctx context.Context, batch ImportBatch) (ImportResult, error) {
 	s, _ := ctx.Value(SessionKey{}).(*Session)
 	i := slices.IndexFunc(s.config.Tables, func(t Any) bool { return t.declaration().schema.Name == batch.Table })
@@ -72,11 +78,14 @@ func Import(ctx context.Context, batch ImportBatch) (ImportResult, error) {
 		return ImportResult{}, fmt.Errorf("the serving version declares no table %.130q", batch.Table)
 	}
 	d, result := s.config.Tables[i].declaration(), ImportResult{make([]ImportedLine, len(batch.Lines))}
-	var all errgroup.Group
+	all, going := errgroup.WithContext(context.WithoutCancel(ctx))
 	all.SetLimit(importers)
-	for i, line := range batch.Lines {
+	for i, text := range batch.Lines {
 		all.Go(func() error {
-			err := d.importLine(ctx, &batch, line, &result.Lines[i])
+			if going.Err() != nil {
+				return nil
+			}
+			err := d.importLine(ctx, &batch, text, &result.Lines[i])
 			if p, ok := errors.AsType[*panicked](err); ok {
 				err = fmt.Errorf("the program panicked: %v", p.value)
 			}
@@ -89,126 +98,115 @@ func Import(ctx context.Context, batch ImportBatch) (ImportResult, error) {
 	return result, all.Wait()
 }
 
-func (d *Declaration) importLine(ctx context.Context, batch *ImportBatch, line []byte, result *ImportedLine) (err error) {
+// importLine is a Put, whose edit also checks the line against the record that it finds.
+func (d *Declaration) importLine(ctx context.Context, batch *ImportBatch, text []byte, result *ImportedLine) (err error) {
 	defer func() {
 		if value := recover(); value != nil { // It is in a conversion or a method of the program's.
 			p, _ := value.(*panicked)
 			err = cmp.Or(p, &panicked{value: value})
 		}
 	}()
-	key, data, err := d.parseLine(line, batch.Ignore)
-	if result.Key = key; err != nil {
+	l, err := d.parseLine(text, batch.Ignore)
+	if result.Key = l.key; err != nil {
 		return err
 	}
-	name := string(key)
-	s, err := enter(ctx, d, name, batch.Write)
+	key := string(l.key)
+	s, err := enter(ctx, d, key, batch.writes())
 	defer s.end()
 	if err != nil {
 		return err
 	}
 	session := s.Session
-	change := func(old []byte) ([]byte, error) {
-		next, err := d.edit(old, session.use(d), false, func(stored any) error {
-			has, _ := d.forms[0].encode(stored) // One that cannot be encoded differs.
-			switch {
-			case old == nil:
-				result.Effect = Added
-			case bytes.Equal(has, data):
-				result.Effect = Unchanged
-			case batch.Replace:
-				result.Effect = Replaced
-			default:
-				return errors.New("the table has another value under its key; to replace such values, pass --replace")
-			}
-			value, err := d.forms[0].decode(data)
-			if err == nil {
-				reflect.ValueOf(stored).Elem().Set(reflect.ValueOf(value).Elem())
-			}
-			return err
-		})
-		if err == nil && result.Effect == Unchanged {
-			return old, nil
+	put := func(old []byte) ([]byte, error) {
+		next, err := d.putLine(old, session.use(d), l)
+		switch {
+		case err != nil:
+			return nil, err
+		case old == nil:
+			result.Effect = Added
+		case d.holdsLine(old, next, session.use(d), l):
+			result.Effect = Unchanged
+		case batch.Replace:
+			result.Effect = Replaced
+		default:
+			return nil, errors.New("the table has another value under its key; to replace such values, pass --replace")
 		}
-		return next, cmp.Or(err, session.checkRoom(d, len(next) > len(old)))
+		return next, session.checkRoom(d, len(next) > len(old))
 	}
-	switch {
-	case batch.Write && len(d.indexes) > 0:
-		return s.updateIndexed(ctx, d, name, false, change)
-	case batch.Write:
-		return s.update(ctx, d.key(name), false, change)
+	if batch.writes() {
+		return s.apply(ctx, d, key, putting, put)
 	}
-	record, err := s.config.Store.Get(ctx, d.key(name))
+	record, err := s.config.Store.Get(ctx, d.key(key))
 	if err == nil {
-		record.Value, err = change(valueOf(record))
+		record.Value, err = put(valueOf(record))
 	}
 	if err == nil {
-		_, err = d.entries(name, record.Value, s.use(d))
+		_, err = d.entries(key, record.Value, s.use(d))
 	}
 	return err
 }
 
-// parseLine returns the key of a line, and its value encoded in d's own schema.
-func (d *Declaration) parseLine(line []byte, ignore []string) (key, data []byte, _ error) {
-	if !utf8.Valid(line) {
-		return nil, nil, errors.New("it is not UTF-8; save the file in that encoding")
+// putLine returns the record that follows old once it has been given the line's value.
+func (d *Declaration) putLine(old []byte, use schema.Use, l line) ([]byte, error) {
+	next, err := d.replace(old, use, true, func(s stored) (data []byte, place int, err error) {
+		if l.reader.wantsHeld && s.value != nil && s.place == l.place {
+			f := d.forms[s.place]
+			has, err := outlineOf(f.root, s.data, s.erasedBy(use, f.Number))
+			l.reader.held = heldFields(has.carriers)
+			if err = cmp.Or(err, l.read(f)); err != nil {
+				return nil, 0, err
+			}
+		}
+		return l.data, l.place, nil
+	})
+	if err != nil {
+		return nil, err
 	}
-	plain, err := parseStrictly(line)
-	object, isObject := plain.(map[string]any)
-	if err != nil || !isObject {
-		return nil, nil, fmt.Errorf("it is not one whole JSON object, as `placewell export` or `jq -c` writes on each line: %w", cmp.Or(err, errors.New("it is another value")))
+	if lost := d.lostOf(l, next, use); lost != nil {
+		return nil, fmt.Errorf("%s has bytes that this version's methods of %s do not write back, and the record would lack them; "+
+			"import the line while the build that wrote it serves, or give the type a method Understands", lost.described(), lost.typ)
 	}
-	if key, err = keyIn(object); err != nil {
-		return nil, nil, err
+	return next, nil
+}
+
+// holdsLine reports whether the record old has the value of next, which the line has made of it. Methods may write one value in several ways.
+func (d *Declaration) holdsLine(old, next []byte, use schema.Use, l line) bool {
+	if bytes.Equal(old, next) {
+		return true
 	}
-	for name := range object {
-		if !slices.Contains([]string{"key", "key_base64", "schema", "value"}, name) {
-			return key, nil, fmt.Errorf(`it has %.80q, and a line has only "key", "schema" and "value"`, name)
+	var values [2][]byte
+	for i, record := range [][]byte{old, next} {
+		s, err := d.open(record, use, false)
+		if err == nil {
+			values[i], err = d.forms[0].encode(d.read(s))
+		}
+		if err != nil {
+			return false
 		}
 	}
-	place, err := d.placeIn(object)
-	if _, hasValue := object["value"]; !hasValue {
-		err = errors.New(`it has no "value"`)
-	}
-	if err != nil {
-		return key, nil, err
-	}
-	value := d.forms[place].zero()
-	if err := (jsonReader{ignore}).read(d.forms[place].root, reflect.ValueOf(value).Elem(), object["value"]); err != nil {
-		return key, nil, err
-	}
-	if data, err = d.forms[place].encode(value); err == nil {
-		data, err = d.convert(data, place, 0)
-	}
-	return key, data, err
+	_, differs := d.forms[0].difference(values[0], values[1])
+	return !differs && d.lostOf(l, old, use) == nil
 }
 
-func keyIn(line map[string]any) ([]byte, error) {
-	text, isText := line["key"].(string)
-	encoded, isEncoded := line["key_base64"].(string)
-	switch key, err := base64.StdEncoding.DecodeString(encoded); {
-	case isText == isEncoded || err != nil:
-		return nil, errors.New(`it needs either a "key" or a "key_base64", as a string`)
-	case isText:
-		return []byte(text), nil
-	default:
-		return key, nil
+// lostOf returns a value of the line that marshals itself, if a record lacks its bytes and this build may not have read all of them.
+// A conversion marshals such a value afresh, and a write may keep the stored one in its place.
+func (d *Declaration) lostOf(l line, record []byte, use schema.Use) *node {
+	if !d.forms[l.place].marshals {
+		return nil
 	}
-}
-
-// placeIn returns the place in d.forms of a line's schema. A line may leave that out only if the table has never had another.
-func (d *Declaration) placeIn(line map[string]any) (int, error) {
-	named, has := line["schema"]
-	if !has && d.forms[0].Number == 0 {
-		return 0, nil
+	given, _ := outlineOf(d.forms[l.place].root, l.data, nil) // It has been decoded.
+	held := map[spelling]int{}
+	if s, err := d.open(record, use, true); err == nil {
+		has, _ := outlineOf(d.forms[s.place].root, s.data, nil)
+		for _, n := range has.marshalled {
+			held[spelling{n.typ, string(n.data)}]++
+		}
 	}
-	var number uint64
-	text, isNumber := named.(json.Number)
-	if !isNumber || !readNumber(reflect.ValueOf(&number).Elem(), text) {
-		return 0, fmt.Errorf(`it needs a number as its "schema"; that of the serving version is %d`, d.forms[0].Number)
+	for _, n := range given.marshalled {
+		key := spelling{n.typ, string(n.data)}
+		if held[key]--; held[key] < 0 && n.data != nil && !slices.Contains(d.trusted, n.typ) && !readAgain(n.part, n.data).understood {
+			return n
+		}
 	}
-	place := slices.IndexFunc(d.forms, func(f *format) bool { return f.Number == number })
-	if place < 0 {
-		return 0, fmt.Errorf("it has schema %d, which the serving version neither declares nor converts from", number)
-	}
-	return place, nil
+	return nil
 }

@@ -7,148 +7,190 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"math"
-	"math/big"
 	"reflect"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
-
-	"github.com/fxamacker/cbor/v2"
 
 	"github.com/placewell/placewell/internal/cluster/schema"
 )
 
-// This file reverses plainValue, which only the program's types make possible: in JSON, text, bytes and a time look alike.
-
-// escapes matches a surrogate pair, a surrogate that stands alone, or any other escape.
-var escapes = regexp.MustCompile(`\\(?i:ud[89ab]..\\ud[c-f]..|(ud[89a-f]..)|.)`)
-
-// parseStrictly returns one value, with each number as a json.Number. Unlike package json, it refuses a name that an object has twice,
-// and half of a surrogate pair, which that would replace.
-func parseStrictly(text []byte) (any, error) {
-	for _, match := range escapes.FindAllSubmatch(text, -1) {
-		if match[1] != nil {
-			return nil, fmt.Errorf("%s is only half of a character", match[0])
-		}
-	}
-	in := json.NewDecoder(bytes.NewReader(text))
-	in.UseNumber()
-	value, err := nextJSON(in, 0)
-	if err == nil && len(bytes.TrimSpace(text[in.InputOffset():])) > 0 {
-		err = errors.New("more follows its end")
-	}
-	if errors.Is(err, io.EOF) {
-		err = io.ErrUnexpectedEOF
-	}
-	return value, err
+// A jsonReader reverses Export, which only the program's types make possible: in JSON, text, bytes and a time look alike.
+// It turns what parseStrictly gives straight into stored bytes, so a value that marshals itself keeps those of its line.
+type jsonReader struct {
+	// exact is Exported.Exact.
+	exact bool
+	// ignored has the paths of the fields to pass over, unless they are declared.
+	ignored []string
+	// held has the fields in the Rests of the record that is to be replaced.
+	held map[heldField][]byte
+	// wantsHeld is set once it has passed over a field that might be among those.
+	wantsHeld bool
 }
 
-func nextJSON(in *json.Decoder, depth int) (any, error) {
-	token, err := in.Token()
-	switch {
-	case err != nil:
-		return nil, err
-	case depth > maxNesting+1:
-		return nil, errTooDeep
-	case token == json.Delim('['):
-		list := []any{}
-		for err == nil && in.More() {
-			token, err = nextJSON(in, depth+1)
-			list = append(list, token)
-		}
-		return list, endJSON(in, err)
-	case token == json.Delim('{'):
-		object := map[string]any{}
-		for err == nil && in.More() {
-			token, err = in.Token()
-			name, _ := token.(string)
-			if _, twice := object[name]; twice && err == nil {
-				err = fmt.Errorf("it has the name %.80q twice", name)
-			}
-			if err == nil {
-				object[name], err = nextJSON(in, depth+1)
-			}
-		}
-		return object, endJSON(in, err)
-	}
-	return token, nil
-}
-
-func endJSON(in *json.Decoder, err error) error {
-	if err == nil {
-		_, err = in.Token()
-	}
-	return err
-}
-
-// A jsonReader sets values from what parseStrictly gives. It passes over the fields with the paths in ignored, unless they are declared.
-type jsonReader struct{ ignored []string }
-
-func (r jsonReader) read(p *part, v reflect.Value, plain any) error {
-	object, isObject := plain.(map[string]any)
+// read appends the stored form of plain. With fixed, that lies in no list, map or pointer.
+func (r *jsonReader) read(buf []byte, p *part, plain any, fixed bool) (_ []byte, err error) {
+	members, isObject := plain.(*object)
 	list, isList := plain.([]any)
 	text, isText := plain.(string)
-	switch kind := v.Kind(); {
+	switch kind := p.typ.Kind(); {
 	case p.isScalar || p.kind == reflect.Float32 || p.kind == reflect.Float64:
-		return p.blame(readScalar(v, plain))
-	case p.isTime || p.elem == nil && p.members == nil:
-		return p.blame(readOpaque(p, v, plain))
+		v := reflect.New(p.typ).Elem()
+		if err := readScalar(v, plain); err != nil {
+			return nil, p.blame(err)
+		}
+		return encodeScalar(buf, v, 0)
+	case p.elem == nil && p.members == nil:
+		item, err := r.opaque(p, plain)
+		return append(buf, item...), p.blame(err)
 	case plain == nil && kind != reflect.Struct && kind != reflect.Array:
-		return nil
+		return append(buf, cborNull), nil
 	case kind == reflect.Pointer:
-		v.Set(reflect.New(p.typ.Elem()))
-		return r.read(p.elem, v.Elem(), plain)
+		return r.read(buf, p.elem, plain, false)
 	case kind == reflect.Struct && isObject:
-		return r.readStruct(p, v, object)
+		return r.structure(buf, p, members, fixed)
 	case kind == reflect.Map && isObject:
-		return r.readMap(p, v, object)
+		return r.mapping(buf, p, members)
 	case kind == reflect.Struct || kind == reflect.Map:
-	case isText && p.elem.isScalar && p.elem.typ.Kind() == reflect.Uint8:
-		data, err := base64.StdEncoding.DecodeString(text)
-		if err == nil && resize(v, len(data)) {
-			copy(v.Bytes(), data)
-			return nil
+	case p.elem.isScalar && p.elem.typ.Kind() == reflect.Uint8 && isText:
+		if data, err := base64.StdEncoding.DecodeString(text); err == nil && hasRoomFor(p.typ, len(data)) {
+			return appendBytes(buf, data), nil
 		}
-	case isList && resize(v, len(list)):
-		for i, item := range list {
-			if err := r.read(p.elem, v.Index(i), item); err != nil {
-				return err
-			}
+	case isList && hasRoomFor(p.typ, len(list)):
+		buf = appendHead(buf, cborArray, uint64(len(list)))
+		for i := 0; i < len(list) && err == nil; i++ {
+			buf, err = r.read(buf, p.elem, list[i], false)
 		}
-		return nil
+		return buf, err
 	}
-	return p.blame(misfit(v, plain))
+	return nil, p.blame(misfit(p.typ, plain))
 }
 
-// resize makes a slice, and reports whether that or an array has the length.
-func resize(v reflect.Value, length int) bool {
-	if v.Kind() == reflect.Slice {
-		v.Set(reflect.MakeSlice(v.Type(), length, length))
-	}
-	return v.Len() == length
+func hasRoomFor(t reflect.Type, length int) bool {
+	return t.Kind() == reflect.Slice || t.Len() == length
 }
 
-func misfit(v reflect.Value, plain any) error {
+func misfit(t reflect.Type, plain any) error {
 	text, _ := json.Marshal(plain) // It came from JSON.
-	return fmt.Errorf("%.80s is no %s", text, v.Type())
+	return fmt.Errorf("%.80s is no %s", text, t)
 }
 
-func (r jsonReader) readStruct(p *part, v reflect.Value, object map[string]any) error {
-	for _, name := range slices.Sorted(maps.Keys(object)) {
-		if m, declared := p.members[name]; declared {
-			if err := r.read(m.part, v.FieldByIndex(m.index), object[name]); err != nil {
-				return err
+// structure leaves out the fields that the object does, so they read as zero.
+func (r *jsonReader) structure(buf []byte, p *part, o *object, fixed bool) (_ []byte, err error) {
+	entries := make([]entry, 0, len(o.names))
+	for _, m := range p.inOrder {
+		if plain, has := o.values[m.name]; has {
+			e := entry{name: m.name}
+			if e.value, err = r.read(nil, m.part, plain, fixed); err != nil {
+				return nil, err
 			}
-		} else if path := schema.Path(p.path, name); !slices.Contains(r.ignored, path) {
-			return fmt.Errorf("%s has no field %.80q; to leave that out, pass --ignore-field with the path %.200q", p.typ, name, path)
+			entries = append(entries, e)
 		}
 	}
-	return nil
+	for _, name := range o.names {
+		if _, declared := p.members[name]; declared {
+			continue
+		}
+		path := schema.Path(p.path, name)
+		if !slices.Contains(r.ignored, path) {
+			return nil, fmt.Errorf("%s has no field %.80q; to leave that out, pass --ignore-field with the path %.200q", p.typ, name, path)
+		}
+		if !fixed && p.rest != nil { // A write carries the fields of any other struct by itself.
+			r.wantsHeld = true
+			if value := r.carried(path, o.values[name]); value != nil {
+				entries = append(entries, entry{name, value})
+			}
+		}
+	}
+	return appendStruct(buf, entries), nil
+}
+
+// A heldField is a field in a Rest, with its value either as it is stored or as JSON.
+type heldField struct{ path, stored, printed string }
+
+// heldFields returns the stored value of each field that the given structs carry.
+func heldFields(carriers []*node) map[heldField][]byte {
+	held := map[heldField][]byte{}
+	for _, n := range carriers {
+		for _, e := range n.unknown {
+			path := schema.Path(n.path, e.name)
+			plain, _ := plainValue(e.value) // One that cannot be printed is in no line.
+			printed, _ := json.Marshal(plain)
+			held[heldField{path: path, stored: string(e.value)}], held[heldField{path: path, printed: string(printed)}] = e.value, e.value
+		}
+	}
+	return held
+}
+
+// carried returns an ignored field as the record holds it, or nil. That stands for a program's copying of the struct's Rest.
+func (r *jsonReader) carried(path string, plain any) []byte {
+	printed, _ := json.Marshal(plain) // It came from JSON.
+	if value := r.held[heldField{path: path, printed: string(printed)}]; value != nil {
+		return value
+	}
+	stored, _ := appendExact(nil, plain) // What is malformed is in no record.
+	return r.held[heldField{path: path, stored: string(stored)}]
+}
+
+func (r *jsonReader) mapping(buf []byte, p *part, o *object) ([]byte, error) {
+	keys, elems := new(partWriter).field(p.typ.Key(), p.path), make(map[string][]byte, len(o.names))
+	seen := map[any]bool{}
+	for _, name := range o.names {
+		key, err := r.key(keys, name)
+		if err != nil {
+			return nil, err
+		}
+		read := keys.unmarshal(key)
+		if read == nil {
+			return nil, p.blame(misfit(keys.typ, name))
+		}
+		value := reflect.ValueOf(read).Elem().Interface()
+		if seen[value] {
+			return nil, p.blame(fmt.Errorf("it has the key %.80q in two spellings", name))
+		}
+		seen[value] = true
+		if elems[string(key)], err = r.read(nil, p.elem, o.values[name], false); err != nil {
+			return nil, err
+		}
+	}
+	buf = appendHead(buf, cborMap, uint64(len(elems)))
+	for _, key := range slices.Sorted(maps.Keys(elems)) {
+		buf = append(append(buf, key...), elems[key]...)
+	}
+	return buf, nil
+}
+
+// key reverses exporter.name.
+func (r *jsonReader) key(keys *part, name string) ([]byte, error) {
+	encoded, isRaw := strings.CutPrefix(name, rawName)
+	switch marshals := marshallerOf(keys.typ) != nil; {
+	case !marshals && keys.typ.Kind() == reflect.String:
+		return r.read(nil, keys, name, false)
+	case isRaw:
+		key, err := appendRaw(nil, encoded)
+		return key, keys.blame(err)
+	case marshals && (r.exact || bytesName.MatchString(name)):
+		return appendExactName(nil, name), nil
+	}
+	inexact := jsonReader{}
+	key, err := inexact.read(nil, keys, name, false)
+	plain, malformed := parseStrictly([]byte(diagnosed.ReplaceAllStringFunc(name, undiagnose)))
+	if malformed != nil {
+		return key, err
+	}
+	other, otherErr := inexact.read(nil, keys, plain, false)
+	switch {
+	case errors.Is(err, errAmbiguous):
+		return nil, err
+	case err != nil || errors.Is(otherErr, errAmbiguous):
+		return other, otherErr
+	case otherErr == nil && !bytes.Equal(key, other):
+		return nil, keys.blame(ambiguous(keys.typ, name))
+	}
+	return key, nil
 }
 
 // diagnosed matches what cbor.Diagnose writes and JSON lacks, and also each string, so that nothing is matched within one.
@@ -163,31 +205,6 @@ func undiagnose(match string) string {
 		return strconv.Quote(match)
 	}
 	return match
-}
-
-func (r jsonReader) readMap(p *part, v reflect.Value, object map[string]any) error {
-	v.Set(reflect.MakeMapWithSize(p.typ, len(object)))
-	keys := new(partWriter).field(p.typ.Key(), p.path)
-	for name, item := range object {
-		key, elem := reflect.New(p.typ.Key()).Elem(), reflect.New(p.typ.Elem()).Elem()
-		err := r.read(keys, key, name)
-		if err != nil {
-			if plain, malformed := parseStrictly([]byte(diagnosed.ReplaceAllStringFunc(name, undiagnose))); malformed == nil {
-				err = r.read(keys, key, plain)
-			}
-		}
-		if err == nil && v.MapIndex(key).IsValid() {
-			err = p.blame(fmt.Errorf("it has the key %.80q in two spellings", name))
-		}
-		if err == nil {
-			err = r.read(p.elem, elem, item)
-		}
-		if err != nil {
-			return err
-		}
-		v.SetMapIndex(key, elem)
-	}
-	return nil
 }
 
 var namedFloats = map[string]float64{"NaN": math.NaN(), "Infinity": math.Inf(1), "-Infinity": math.Inf(-1)}
@@ -213,7 +230,7 @@ func readScalar(v reflect.Value, plain any) error {
 			return nil
 		}
 	}
-	return misfit(v, plain)
+	return misfit(v.Type(), plain)
 }
 
 // readNumber takes 12.0 for an integer too, since some tools write every number so.
@@ -237,75 +254,4 @@ func readNumber(v reflect.Value, number json.Number) bool {
 		return err == nil
 	}
 	return false
-}
-
-// readOpaque sets a time, or a value that marshals itself. Nothing says whether such a value stores text or bytes, so both are tried.
-func readOpaque(p *part, v reflect.Value, plain any) error {
-	var z zone
-	text, isText := plain.(string)
-	if before, name, hasZone := strings.Cut(text, "["); p.isTime && hasZone && strings.HasSuffix(name, "]") {
-		text, z = before, zone{zoneOfDatabase, strings.TrimSuffix(name, "]")}
-		if _, known := locations.Load(z.name); !known && !strings.Contains(z.name, "/") {
-			if _, err := time.LoadLocation(z.name); err != nil {
-				z.kind = zoneOfOffset
-			}
-		}
-		plain = text
-	}
-	candidates := []any{untyped(plain)}
-	if data, err := base64.StdEncoding.DecodeString(text); isText && err == nil && p.typ != timeType {
-		if candidates = append(candidates, data); slices.Equal(marshallerOf(p.typ), marshallers[1]) {
-			candidates = candidates[1:]
-		}
-	}
-	for _, candidate := range candidates {
-		prefix, err1 := appendZone(nil, z)
-		data, err2 := cbor.Marshal(candidate)
-		if v.SetZero(); errors.Join(err1, err2) == nil && (&decoder{data: append(prefix, data...)}).byKind(p, v, false) == nil && standsFor(p, v, plain) {
-			return nil
-		}
-	}
-	return misfit(v, plain)
-}
-
-// standsFor reports whether v would be exported as plain. That shows whether methods for CBOR have understood what they were given.
-func standsFor(p *part, v reflect.Value, plain any) bool {
-	if p.isTime || !slices.Equal(marshallerOf(p.typ), marshallers[0]) {
-		return true
-	}
-	data, err1 := cbor.Marshal(v.Addr().Interface())
-	if err1 != nil {
-		return false
-	}
-	again, err1 := plainValue(data)
-	got, err2 := json.Marshal(again)
-	want, err3 := json.Marshal(plain)
-	return errors.Join(err1, err2, err3) == nil && bytes.Equal(got, want)
-}
-
-// untyped returns a value that the CBOR library encodes as plainValue's argument most likely was.
-func untyped(plain any) any {
-	switch plain := plain.(type) {
-	case string:
-		return storedText(plain)
-	case json.Number:
-		if n, isInteger := new(big.Int).SetString(string(plain), 10); isInteger {
-			return n
-		}
-		f, _ := plain.Float64() // One that is out of range does not stand for plain.
-		return f
-	case []any:
-		list := make([]any, len(plain))
-		for i, item := range plain {
-			list[i] = untyped(item)
-		}
-		return list
-	case map[string]any:
-		object := make(map[string]any, len(plain))
-		for name, item := range plain {
-			object[storedText(name)] = untyped(item)
-		}
-		return object
-	}
-	return plain
 }

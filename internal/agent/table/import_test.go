@@ -16,6 +16,7 @@ import (
 
 	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/memory"
 	"github.com/placewell/placewell/state"
@@ -43,15 +44,25 @@ func (i importing) record() []byte {
 	return must.Get(i.store.Get(i.ctx, kv.Key{Space: "t", Name: "k"})).Value
 }
 
+// export returns the line of the record. Without layouts, that is what v0.9.0 printed.
+func (i importing) export(layouts map[uint64]*schema.Layout) string {
+	return string(must.Get(json.Marshal(struct {
+		Key string `json:"key"`
+		table.Exported
+	}{"k", must.Get(table.Export(i.record(), nil, layouts))})))
+}
+
+// writing has a holder, which a store in memory needs no permit for.
+var writing, replacing = table.ImportBatch{Holder: 1}, table.ImportBatch{Holder: 1, Replace: true}
+
 // reimport requires that what export prints of a value is imported as the same stored bytes.
 func reimport[T any](t must.Test, value T) {
 	t.Helper()
 	declared := statetest.NewTable[T]("t")
 	from, to := newImporting(declared), newImporting(declared)
 	must.Pass(t, declared.Put(from.ctx, "k", value))
-	form := must.Get(table.Inspect(from.record(), nil))[0]
-	line := string(must.Get(json.Marshal(map[string]any{"key": "k", "schema": form.Schema, "value": form.Value})))
-	if got := to.line(line, table.ImportBatch{Write: true}); got.Problem != "" || string(to.record()) != string(from.record()) {
+	line := from.export(table.LayoutsOf(declared, false))
+	if got := to.line(line, writing); got.Problem != "" || string(to.record()) != string(from.record()) {
 		t.Fatal(fmt.Sprintf("%s\ngave %+v, and\n%x in place of\n%x", line, got, to.record(), from.record()))
 	}
 }
@@ -94,7 +105,9 @@ func TestWhatIsExportedIsImportedUnchanged(t *testing.T) {
 	paris, err := time.LoadLocation("Europe/Paris")
 	must.Pass(t, err)
 	reimport(t, []time.Time{{}, at, at.In(paris), at.In(time.FixedZone("", 3600)), at.In(time.FixedZone("ship's time", -7200))})
-	reimport(t, []moment{{at}, {at.In(paris)}})
+	reimport(t, []moment{{at}, {at.In(paris)}, {at.In(time.FixedZone("CET", 3600))}})
+	reimport(t, []time.Time{at.In(time.FixedZone("CET", 3600)), at.In(must.Get(time.LoadLocation("CET"))), at.In(time.FixedZone("a][_zone=fixed", 60))})
+	reimport(t, map[struct{ Name string }]int{{"\xff"}: 1, {`"\xff"`}: 2, {"h'00'"}: 3, {"é"}: 4})
 	reimport(t, []*time.Time{nil, {}})
 	reimport(t, []float64{math.Inf(-1), math.Copysign(0, -1), 1e300, 0.1})
 	reimport(t, []string{"\xff", `"\xff"`, `"\"\\xff\""`, `"quoted"`, "NaN", "<\u2028>", "\ufffd"})
@@ -167,9 +180,9 @@ func TestABadLineIsNamedForItsCause(t *testing.T) {
 		}
 	}
 	good := value(`"Count":12.0,"Gone":1`)
-	for _, write := range []bool{false, true} {
-		if got := i.line(good, table.ImportBatch{Write: write, Ignore: []string{"Gone"}}); got.Effect != table.Added || write == (i.record() == nil) {
-			t.Errorf("with Write %v, a good line gave %+v and the record %x", write, got, i.record())
+	for holder := range uint64(2) {
+		if got := i.line(good, table.ImportBatch{Holder: holder, Ignore: []string{"Gone"}}); got.Effect != table.Added || (holder == 0) != (i.record() == nil) {
+			t.Errorf("with the holder %d, a good line gave %+v and the record %x", holder, got, i.record())
 		}
 	}
 }
@@ -191,7 +204,7 @@ func TestAnImportConvertsAndReplacesOnlyIfTold(t *testing.T) {
 		{`{"key":"k","schema":1,"value":7}`, false, 0, "--replace", 200},
 		{`{"key":"k","schema":1,"value":7}`, true, table.Replaced, "", 7},
 	} {
-		got := i.line(step.line, table.ImportBatch{Write: true, Replace: step.replace})
+		got := i.line(step.line, table.ImportBatch{Holder: 1, Replace: step.replace})
 		price, _, err := cents.Get(i.ctx, "k")
 		good := step.problem == "" && got.Problem == "" && got.Effect == step.effect
 		if must.Pass(t, err); price != step.price || !good && (step.problem == "" || !strings.Contains(got.Problem, step.problem)) {

@@ -34,17 +34,33 @@ func Inspect(record []byte, numbers map[schema.ID]uint64) ([]StoredForm, error) 
 	}
 	var stored []StoredForm
 	for _, f := range forms {
-		var name any = fmt.Sprintf("%016x", uint64(f.hash))
-		if number, known := f.numberIn(numbers); known {
-			name = number
-		}
 		value, err := plainValue(f.data)
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", errCorrupt, err)
 		}
-		stored = append(stored, StoredForm{name, !f.stale, value})
+		stored = append(stored, StoredForm{f.nameIn(numbers), !f.stale, value})
 	}
 	return stored, nil
+}
+
+// nameIn returns StoredForm.Schema.
+func (f form) nameIn(numbers map[schema.ID]uint64) any {
+	if number, known := f.numberIn(numbers); known {
+		return number
+	}
+	return fmt.Sprintf("%016x", uint64(f.hash))
+}
+
+// zoneMarks says of a zone's name whether it is the database's or only that of an offset, as CET can be either.
+var zoneMarks = map[byte]string{zoneOfDatabase: "[_zone=database]", zoneOfOffset: "[_zone=fixed]"}
+
+// suffix spells z as in RFC 9557. A name with a slash is the database's, and one with a space is not, so those need no mark.
+func (z zone) suffix() string {
+	hasSlash, hasSpace := strings.Contains(z.name, "/"), strings.Contains(z.name, " ")
+	if isPlain := hasSlash != hasSpace && !strings.Contains(z.name, "]"); isPlain && hasSlash == (z.kind == zoneOfDatabase) {
+		return "[" + z.name + "]"
+	}
+	return "[" + z.name + "]" + zoneMarks[z.kind]
 }
 
 // encodedKey is a map's key, still encoded, since a struct or an array can be one.
@@ -59,7 +75,7 @@ func (k *encodedKey) UnmarshalCBOR(data []byte) error {
 func plainValue(data []byte) (any, error) {
 	if z, rest := readZone(data); z.name != "" {
 		value, err := plainValue(rest)
-		return plainText(fmt.Sprintf("%v[%s]", value, z.name)), err // as in RFC 9557
+		return plainText(fmt.Sprint(value) + z.suffix()), err
 	}
 	switch data[0] & cborMajor {
 	case cborArray:
@@ -119,17 +135,21 @@ func plainMap(data []byte) (map[string]any, error) {
 	}
 	values := make(map[string]any, len(items))
 	for key, item := range items {
-		var name string
-		var err error
-		if decoding.Unmarshal([]byte(key), &name) != nil {
-			name, err = cbor.Diagnose([]byte(key))
-		}
+		name, err := plainName([]byte(key))
 		if err == nil {
-			values[plainText(name)], err = plainValue(item)
+			values[name], err = plainValue(item)
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
 	return values, nil
+}
+
+// plainName returns the name of a map's key in JSON.
+func plainName(key []byte) (name string, err error) {
+	if key[0]&cborMajor != cborText || decoding.Unmarshal(key, &name) != nil {
+		name, err = cbor.Diagnose(key)
+	}
+	return plainText(name), err
 }

@@ -101,7 +101,7 @@ func (w *partWriter) part(t reflect.Type, at int) *part {
 	case opaqueEncoder(t) != nil:
 		f.Type += t.String()
 		f.Package += t.PkgPath()
-		p.isMarshalled = mayRespell(t)
+		p.isMarshalled, f.CBOR = mayRespell(t), writesCBOR(t)
 		if !p.isTime {
 			p.kind = reflect.Invalid
 		}
@@ -201,3 +201,6 @@ func carrierOf(t reflect.Type) uint64 {
 }
 
 func isRest(f reflect.StructField) bool { return f.Type == restType && f.IsExported() }
+
+// writesCBOR reports whether t is stored by MarshalCBOR, and so may be any item.
+func writesCBOR(t reflect.Type) bool { return slices.Equal(marshallerOf(t), marshallers[0]) }

@@ -84,7 +84,7 @@ func Put[T any](ctx context.Context, d *Declaration, key string, value T) error 
 	case s.txn != nil:
 		return txn.FailUnawaited(ctx, d.fail(ctx, key, putInTxn(ctx, &s, d, key, value)))
 	}
-	_, err = modify(ctx, s, d, key, editing{whole: true, always: true}, func(stored *T, _ bool) error {
+	_, err = modify(ctx, s, d, key, putting, func(stored *T, _ bool) error {
 		*stored = value
 		return nil
 	})
@@ -141,8 +141,21 @@ func Update[T any](ctx context.Context, d *Declaration, key string, change func(
 	return modify(ctx, s, d, key, editing{}, change)
 }
 
-// An editing has whole as in Declaration.edit, and always as in update. Only a change that cannot fail may have always.
+// An editing has whole as in Declaration.edit, and always as in update. With always, a change that fails must return its error to the update.
 type editing struct{ whole, always bool }
+
+var putting = editing{whole: true, always: true}
+
+// apply makes an edit of the record of key, with that of its index entries.
+func (o *operation) apply(ctx context.Context, d *Declaration, key string, how editing, change edit) error {
+	switch {
+	case o.txn != nil:
+		return o.updateInTxn(ctx, d, key, how.whole, change)
+	case len(d.indexes) > 0:
+		return o.updateIndexed(ctx, d, key, how.always, change)
+	}
+	return o.update(ctx, d.key(key), how.always, change)
+}
 
 // modify is Update, Insert or Put.
 func modify[T any](ctx context.Context, s operation, d *Declaration, key string, how editing, change func(*T, bool) error) (zero T, err error) {
@@ -169,15 +182,7 @@ func modify[T any](ctx context.Context, s operation, d *Declaration, key string,
 		}
 		return old, nil
 	}
-	switch {
-	case s.txn != nil:
-		err = s.updateInTxn(ctx, d, key, how.whole, apply)
-	case len(d.indexes) > 0:
-		err = s.updateIndexed(ctx, d, key, how.always, apply)
-	default:
-		err = s.update(ctx, d.key(key), how.always, apply)
-	}
-	switch {
+	switch err = s.apply(ctx, d, key, how, apply); {
 	case err != nil:
 		return zero, txn.FailWrite(ctx, d.fail(ctx, key, err))
 	case last.err != nil:

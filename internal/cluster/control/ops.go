@@ -52,4 +52,6 @@ var (
 	ResizeHeap = rpc.Op[int64, None](45)
 	// Admit asks for the version to which the node's gateway would pin a request now. It is 0 if there is none.
 	Admit = rpc.Op[None, Version](48)
+	// TellOperatorCall has an operator's call of the process logged, before the process serves it.
+	TellOperatorCall = rpc.Op[rpc.OperatorCall, None](57)
 )

@@ -23,6 +23,8 @@ type Field struct {
 	Removed bool `cbor:"5,keyasint,omitempty" json:",omitempty"`
 	// Carrier is a hash of the Go type of the struct in it, if that has a state.Rest.
 	Carrier uint64 `cbor:"6,keyasint,omitempty" json:",omitempty"`
+	// CBOR is set if the type in it that marshals itself has the methods for CBOR. A build of v0.9.0 or older never sets it.
+	CBOR bool `cbor:"8,keyasint,omitempty" json:",omitempty"`
 }
 
 var escapeName = strings.NewReplacer("%", "%25", ".", "%2E")
@@ -93,7 +95,7 @@ type History struct {
 	// Erasures is in order of stamp. Those up to the stamp Swept have left every record.
 	Erasures []Erasure `cbor:",omitempty"`
 	Swept    uint64    `cbor:",omitempty"`
-	// Resweep is set if a restore may have brought back erased values. No program sees them, but an export would.
+	// Resweep is set if a restore may have brought back erased values. No program or command shows them, but the store holds them.
 	Resweep bool `cbor:",omitempty"`
 	// KeepFor is the expiry that is in force, or 0.
 	KeepFor time.Duration `cbor:",omitempty"`

@@ -57,10 +57,12 @@ func (c *Catalog) returnedCopy(table string) string {
 	if _, declared := c.last(table); declared || h.CopyOf == "" {
 		return ""
 	}
-	for _, e := range c.Histories[h.CopyOf].Erasures {
-		if !slices.Contains(h.Erasures, e) && c.mayHold(table, e, true) {
-			return fmt.Sprintf("it is a copy of %s from before %s was erased, and may hold its values; delete it with `placewell tables delete %s`",
-				h.CopyOf, describe(e.Path), table)
+	for _, origin := range slices.Sorted(maps.Keys(c.Histories)) {
+		for _, e := range c.Histories[origin].Erasures {
+			if !slices.Contains(h.Erasures, e) && c.isCopyOf(table, origin) && c.mayHold(table, e, true) {
+				return fmt.Sprintf("it is a copy of %s from before %s was erased, and may hold its values; delete it with `placewell tables delete %s`",
+					origin, describe(e.Path), table)
+			}
 		}
 	}
 	return ""

@@ -55,6 +55,13 @@ func TestAFieldIsNotErasedWhileACopyOfItsTableKeepsIt(t *testing.T) {
 	if warned := strings.Join(c.Warnings(ordersWith(1), nil), ""); !strings.Contains(warned, "tables delete before") {
 		t.Errorf("any other build is warned %q", warned)
 	}
+	for _, origin := range []string{"orders", "between"} {
+		c.NoteOrigin("between", "orders")
+		c.NoteOrigin("before", origin)
+		if tables := c.Summaries(3); !strings.Contains(tables[0].Withheld, "tables delete before") || tables[1].Withheld != "" {
+			t.Errorf("with a copy of %s, commands are told %+v", origin, tables)
+		}
+	}
 
 	c = copied("orders") // It is from before the field was added.
 	must.Pass(t, c.Admit(3, ordersWith(1), erase))

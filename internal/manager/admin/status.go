@@ -156,6 +156,9 @@ type Process struct {
 	Problem string   `json:"problem,omitempty"`
 	// LastCrash is zero if it has not crashed.
 	LastCrash time.Time `json:"last_crash,omitzero"`
+	// Writes and Reads are as in control.ProcessStatus.
+	Writes []string `json:"-" cbor:"Writes,omitempty"`
+	Reads  []string `json:"-" cbor:"Reads,omitempty"`
 }
 
 // Shape is one group of modules of the serving version.

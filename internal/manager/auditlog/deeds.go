@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/store/kv"
@@ -76,6 +77,8 @@ func ReportOf(call rpc.OperatorCall) Report {
 		}
 	case call.Service == kv.Service:
 		text, known = storeDeed(call)
+	case call.Service == table.ImportService:
+		text, known = importDeed(table.OpImport.Parse(call.Request)), true
 	case call.Role.Limited(): // Such a role may only look at a replica.
 		return Report{}
 	default:
@@ -122,6 +125,14 @@ func deployDeed(d admin.Deploy) string {
 		return "roll back"
 	}
 	return fmt.Sprintf("deploy binary %.12s", d.Release.Binary)
+}
+
+// importDeed logs a check too, since its answer tells whether a record has a given value.
+func importDeed(batch table.ImportBatch) string {
+	if batch.Holder == 0 {
+		return fmt.Sprintf("check an import into %q", batch.Table)
+	}
+	return fmt.Sprintf("import into %q", batch.Table)
 }
 
 func controlDeed(c admin.Control) string {

@@ -65,6 +65,9 @@ func (s *Supervisor) openChannel(conn net.Conn, p *process, version func() contr
 		return control.None{}, nil
 	})
 	control.Admit.Handle(mux, s.admit)
+	control.TellOperatorCall.Handle(mux, func(ctx context.Context, call rpc.OperatorCall) (control.None, error) {
+		return control.None{}, s.config.Witness(ctx, call)
+	})
 	// Before its cut a process has answered no request, and the throttle may leave it no time to testify.
 	c.dismiss = s.Witnesses.Seat(mux, func() bool {
 		number := version()

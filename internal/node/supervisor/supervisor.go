@@ -50,6 +50,8 @@ type Config struct {
 	Credential *pki.Credential
 	// Queueing returns what the gateway's requests have shown since its last call.
 	Queueing func() overload.Reading
+	// Witness is that of its processes' servers, as in rpc.Server.
+	Witness func(context.Context, rpc.OperatorCall) error
 	// NoReserve leaves the memory that a rollout needs free between rollouts.
 	NoReserve bool
 	// Notices is the node's, or nil.

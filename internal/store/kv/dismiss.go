@@ -26,14 +26,22 @@ const nowhere = "/nothing"
 // Dismisses reports whether r is a Dismissal, and not the question that earlier clients asked about one.
 func (r *Request) Dismisses() bool { return r.Key.Space == nowhere && r.Holder == 0 }
 
-// permitSpace cannot be the name of a table.
-const permitSpace = "/job-permits"
+// PermitSpace has the permits, and cannot be the name of a table.
+const PermitSpace = "/job-permits"
 
 // Permit returns the key of the record without which a Client sends no write of a holder. Dismissals are not in
 // backups, do not move to a new shard and go back with a shard that loses writes. A permit is deleted with
 // the dismissal, and is an ordinary record.
 func Permit(holder uint64) Key {
-	return Key{Space: permitSpace, Name: string(binary.BigEndian.AppendUint64(nil, holder))}
+	return Key{Space: PermitSpace, Name: string(binary.BigEndian.AppendUint64(nil, holder))}
+}
+
+// HolderOf returns the holder of the permit with a name, or 0.
+func HolderOf(permit string) uint64 {
+	if len(permit) != 8 {
+		return 0
+	}
+	return binary.BigEndian.Uint64([]byte(permit))
 }
 
 // NewHolder returns a random holder whose Permit lies in the slot of name, so that the two never go back in time apart.

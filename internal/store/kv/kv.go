@@ -27,7 +27,7 @@ var (
 	ErrFenced  = outcome.Refused("the writer's version is below the store's floor")
 	ErrFull    = outcome.Refused("the store's disk is full")
 	// ErrDismissed refuses a write whose Holder has been dismissed.
-	ErrDismissed = outcome.Refused("the write belongs to a run of a job that another has taken over")
+	ErrDismissed = outcome.Refused("the write belongs to an import or a run of a job that another has taken over")
 )
 
 // ErrBadMap marks a change to the shard map that can never succeed.
