@@ -208,3 +208,23 @@ func TestRecordsFromAFileExpireWithoutALaterWrite(t *testing.T) {
 		t.Errorf("it was kept for %d days", days)
 	}
 }
+
+func TestARecordsExpiryCountsFromWhenItsLockIsResolved(t *testing.T) {
+	t.Parallel()
+	d, key := newDated(t), kv.Key{Space: "s", Name: "k"}
+	x := kv.Txn{Slot: key.Slot(), ID: 1}
+	step := func(client uint64, step kv.Step) {
+		d.run(func(b *Batch) {
+			b.SetWallClock(d.wall())
+			if answer := b.Swap(&kv.Request{Ticket: kv.Ticket{Client: client}, Write: kv.Write{Key: key}, Step: &step}); answer.Status != kv.OK {
+				t.Fatalf("step %d got %+v", client, answer)
+			}
+		})
+	}
+	step(1, kv.Step{Kind: kv.StepSwap, Txn: x})
+	d.reading.Time += 3 * day
+	step(2, kv.Step{Kind: kv.StepResolve, Locks: []kv.Lock{{Txn: x, Key: key, Fate: kv.Apply}}})
+	if days := d.daysKept("k"); days != 5 {
+		t.Errorf("it was kept for %d days", days)
+	}
+}

@@ -102,7 +102,7 @@ func (b *Batch) intend(r *kv.Request) kv.Answer {
 	default:
 		var next stored
 		if !r.Delete {
-			next = stored{revision: b.nextID(), value: r.Value, parts: parts{date: b.today()}}
+			next = stored{revision: b.nextID(), value: r.Value}
 		}
 		if line, commanded := r.Key.CommandedLine(); commanded {
 			if next.value, answer.Status = b.intendCommands(t, line, seen.value, &r.Write); answer.Status != kv.OK {
@@ -145,6 +145,7 @@ func (b *Batch) resolveIntent(k kv.Key, l lock, fate kv.Fate) {
 	if fate == kv.Apply && l.next != nil {
 		b.cancel(s.alarm)
 		b.check(key, s.parse(l.next))
+		s.date = b.today() // A record's expiry counts from when it can be seen.
 	}
 	if line, commanded := k.CommandedLine(); commanded && !b.KeepsCommands {
 		b.set(key, nil)
