@@ -11,6 +11,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/store/engine"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/manage"
@@ -35,6 +36,13 @@ func (s *server) snapshot(ctx context.Context, pause time.Duration) (none struct
 	if stream == nil {
 		return none, outcome.Refused("a snapshot needs a stream")
 	}
+	reader, format := rpc.NotifierOf(ctx).Release(), uint64(0)
+	if err := s.view(ctx, nil, func(v *shard.View) { format = v.Settings().Format }); err != nil {
+		return none, err
+	}
+	if err := checkReader(reader, format); err != nil {
+		return none, err
+	}
 	snapshot, err := s.leaseSnapshot(ctx)
 	if err != nil {
 		return none, refusal(err)
@@ -47,13 +55,21 @@ func (s *server) snapshot(ctx context.Context, pause time.Duration) (none struct
 		return none, err
 	}
 	v, out := shard.NewView(snapshot, nil), cbor.NewEncoder(stream)
-	if err := v.Err(); err != nil {
+	if err := cmp.Or(v.Err(), checkReader(reader, v.Settings().Format)); err != nil { // It may have been raised meanwhile.
 		return none, err
 	}
 	if err := out.Encode(v.Holdings()); err != nil {
 		return none, err
 	}
 	return none, shard.Copy(snapshot, func(p *kv.Page) error { return out.Encode(p.Append(nil)) })
+}
+
+// checkReader refuses a command that would write the rows into a file of too low a format, which its release would restore and misread.
+func checkReader(reader release.Number, format uint64) error {
+	if reader < release.Current && format > kv.PreviousRowFormat {
+		return outcome.Refused("the shard has been upgraded, and the command is of %s; take the backup with that of %s", reader, release.Current)
+	}
+	return nil
 }
 
 // pinWhilePaused pins the snapshot within a batch, and keeps that batch open until

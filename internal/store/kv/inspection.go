@@ -78,4 +78,6 @@ type Holdings struct {
 	Owned []Span
 	// Leaving has been given up. Its records are whole until another shard owns it.
 	Leaving Span
+	// Format is that of its rows. A server of v0.9.0 gives none.
+	Format uint64 `cbor:",omitempty"`
 }

@@ -41,7 +41,7 @@ func (c *Client) BackupSealed(ctx context.Context, w io.Writer, complete func(se
 	if err := sameGeneration(ctx); err != nil {
 		return err
 	}
-	return backupfile.Write(w, first.Seal, all.pages)
+	return backupfile.Write(w, all.format(), first.Seal, all.pages)
 }
 
 // Spaces lists the spaces that have records.

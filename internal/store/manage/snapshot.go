@@ -152,6 +152,14 @@ func (all snapshots) close() {
 	}
 }
 
+// format returns the highest that their rows may have.
+func (all snapshots) format() (highest uint64) {
+	for _, s := range all {
+		highest = max(highest, cmp.Or(s.Format, kv.FinishFormat))
+	}
+	return highest
+}
+
 // sources returns, for each slot, the shard whose snapshot has its records. That is
 // its owner or, in the middle of a move, the shard that it is leaving.
 func (all snapshots) sources() ([]int, error) {

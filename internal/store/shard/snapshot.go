@@ -12,7 +12,7 @@ import (
 // Holdings returns the slots whose records the shard has in full.
 func (v *View) Holdings() kv.Holdings {
 	s := &v.settings
-	return kv.Holdings{Map: s.shards, Owned: s.owned, Leaving: s.leaving}
+	return kv.Holdings{Map: s.shards, Owned: s.owned, Leaving: s.leaving, Format: v.head.format}
 }
 
 // MayCopy reports whether the state from which the batch began is fit for a backup.

@@ -8,32 +8,32 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"slices"
 	"strings"
 	"sync"
 
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
-// A backup is header, then frames of a length, a running checksum and an
+// A backup is a header with its format, then frames of a length, a running checksum and an
 // encoded Page, then an empty frame. Since format 3, the first page may be of sealSpace.
+//
+// All formats have that layout. A file has the highest row format of its shards, since its records are their rows.
+// Up to v0.9.0, no file said more than 3.
 const (
-	header   = "placewell store backup 3\n"
+	header   = "placewell store backup %d\n"
 	maxFrame = 3 * kv.MaxValue
 	// sealSpace has one entry, which is not a record but the first shard's Inspection.Seal.
 	sealSpace = "\x00seal"
 )
 
-// readableHeaders all have the same layout. The number rises whenever an earlier release would misread the records.
-var readableHeaders = []string{"placewell store backup 1\n", "placewell store backup 2\n", header}
-
 // ErrBadBackup marks a backup that is damaged, cut short or of another format.
 var ErrBadBackup = errors.New("not a whole store backup")
 
-// Write writes a whole backup. Pages must visit every record once, and may do so concurrently.
-func Write(w io.Writer, seal []byte, pages func(visit func(*kv.Page) error) error) error {
+// Write writes a whole backup of rows in a format. Pages must visit every record once, and may do so concurrently.
+func Write(w io.Writer, format uint64, seal []byte, pages func(visit func(*kv.Page) error) error) error {
 	out := bufio.NewWriter(w)
-	_, _ = out.WriteString(header) // A bufio.Writer keeps its first error.
+	_, _ = fmt.Fprintf(out, header, format) // A bufio.Writer keeps its first error.
 	var (
 		mu  sync.Mutex
 		sum uint32
@@ -95,9 +95,8 @@ func Read(backup io.Reader, visit func(*kv.Page) error) error {
 
 func readPages(backup io.Reader, visit func(*kv.Page) error) error {
 	in := bufio.NewReader(backup)
-	start := make([]byte, len(header))
-	if _, err := io.ReadFull(in, start); err != nil || !slices.Contains(readableHeaders, string(start)) {
-		return fmt.Errorf("%w: it does not start with %q", ErrBadBackup, header)
+	if err := readHeader(in); err != nil {
+		return err
 	}
 	var sum uint32
 	for {
@@ -112,6 +111,18 @@ func readPages(backup io.Reader, visit func(*kv.Page) error) error {
 			return err
 		}
 	}
+}
+
+func readHeader(in *bufio.Reader) error {
+	var format uint64
+	line, _ := in.ReadSlice('\n') // Whatever it has read is judged below.
+	if _, err := fmt.Sscanf(string(line), header, &format); err != nil || format == 0 || fmt.Sprintf(header, format) != string(line) {
+		return fmt.Errorf("%w: it does not start with %q", ErrBadBackup, strings.TrimSuffix(header, " %d\n"))
+	}
+	if format > kv.RowFormat {
+		return fmt.Errorf("%w that %s can read: it has format %d, and needs the command and the servers of a later release", ErrBadBackup, release.Current, format)
+	}
+	return nil
 }
 
 // readFrame returns nil for the last frame.
