@@ -157,6 +157,6 @@ func (s *server) clearLeftovers(ctx context.Context, found shard.Leftovers) {
 	defer cancel()
 	var both sync.WaitGroup
 	both.Go(func() { _ = kv.Conclude(ctx, s.peers, found.Decided) })
-	both.Go(func() { _ = kv.Clear(ctx, s.peers, found.Overdue) })
+	both.Go(func() { _ = kv.ClearEnded(ctx, s.peers, found.Overdue) })
 	both.Wait()
 }

@@ -56,7 +56,7 @@ func (d *Deadlocks) Unblock(ctx context.Context, s Store, key Key, waiters []Txn
 		l.Wounded = len(waiters) > 0 && waiters[0].Compare(l.Txn) < 0
 		locks = append(locks, l)
 	}
-	err = Clear(ctx, s, locks)
+	err = ClearEnded(ctx, s, locks)
 	for _, l := range locks {
 		if l.Fate == Suspect {
 			suspects = append(suspects, Lock{Txn: l.Txn, Key: key, Waiting: true})

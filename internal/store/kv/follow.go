@@ -7,7 +7,6 @@ import (
 
 	"github.com/placewell/placewell/internal/base/field"
 	"github.com/placewell/placewell/internal/base/outcome"
-	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -121,19 +120,12 @@ func (c *Client) Follow(ctx context.Context, shard int, tables []Following) ([]F
 
 // Committed is Get for a caller that may hold locks, and so must not wait for any. It does not see the caller's own writes.
 func Committed(ctx context.Context, s Store, key Key) (Record, error) {
-	for {
-		answer, err := s.Step(ctx, Write{Key: key}, Step{Kind: StepLocks})
-		in := field.Read(answer.Value)
-		locks := readLocks(&in)
-		if err == nil {
-			err = Clear(ctx, s, locks)
-		}
-		if err != nil {
-			return Record{}, outcome.Refused("%s", err.Error()) // It has written nothing of the caller's.
-		}
-		if len(locks) == 0 || locks[0].Fate == Open || locks[0].hasEnded() {
-			return Peek(ctx, s, key)
-		}
-		sleep.For(ctx, time.Millisecond) // The deciding shard is finding out whether it has committed.
+	locks, err := locksOn(ctx, s, key)
+	if err == nil {
+		err = Clear(ctx, s, locks)
 	}
+	if err != nil {
+		return Record{}, outcome.Refused("%s", err.Error()) // It has written nothing of the caller's.
+	}
+	return Peek(ctx, s, key)
 }

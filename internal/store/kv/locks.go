@@ -10,6 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/placewell/placewell/internal/base/field"
+	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/base/sleep"
 )
 
 // MaxLocks is the most locks that one step names.
@@ -21,6 +23,12 @@ const decideEvery = 20 * time.Millisecond
 // patientLooks is how often a write that is Expected may be missed before it is barred. A look can overtake a write, as when
 // their shard wakes from a stall, and a commit that is withdrawn costs both shards several more writes.
 const patientLooks = 3
+
+// longestClearPause is the most time between two questions about a staged commit.
+const longestClearPause = 100 * time.Millisecond
+
+// ErrUndecided ends a read that has waited in vain for a staged commit. It also matches outcome.ErrRefused.
+var ErrUndecided = outcome.Refused("a transaction may have committed, and the store's shards have not yet been able to tell; see `placewell status`")
 
 // A Lock is a transaction's intent on a record, or its hold on a counter. With the transaction's own Key, it stands for its row.
 type Lock struct {
@@ -103,8 +111,24 @@ func Conclude(ctx context.Context, s Store, locks []Lock) error {
 	return cmp.Or(err, deleteErr, staged.Wait())
 }
 
-// Clear asks about locks, as Ask does, and resolves those whose transactions have ended.
+// Clear resolves the locks of every commit that may have been confirmed. Any that remain are of transactions that had
+// not committed when it was called. So it waits for the decision of a staged commit, and fails if that takes RetryTimeout.
 func Clear(ctx context.Context, s Store, locks []Lock) error {
+	giveUp := time.Now().Add(RetryTimeout)
+	for backoff := (sleep.Backoff{First: time.Millisecond, Longest: longestClearPause}); ; {
+		err := ClearEnded(ctx, s, locks)
+		if locks = slices.DeleteFunc(slices.Clone(locks), func(l Lock) bool { return l.Fate != Staged }); err != nil || len(locks) == 0 {
+			return err
+		}
+		if time.Now().After(giveUp) || !sleep.For(ctx, backoff.Next()) {
+			return ErrUndecided
+		}
+	}
+}
+
+// ClearEnded asks about locks, as Ask does, and resolves those whose transactions have ended. It is not
+// for a reader, since it passes over a staged commit, which may have been confirmed.
+func ClearEnded(ctx context.Context, s Store, locks []Lock) error {
 	err := Ask(ctx, s, locks)
 	ended := slices.DeleteFunc(slices.Clone(locks), func(l Lock) bool { return !l.hasEnded() || l.Waiting || l.Key.Space == TxnSpace })
 	_, resolveErr := Resolve(ctx, s, ended)

@@ -6,7 +6,7 @@ import (
 	"github.com/placewell/placewell/internal/base/field"
 )
 
-// ClearQueues resolves the locks that ended transactions have left in the queues of a space. ReadQueue
+// ClearQueues is Clear for the locks in the queues of a space. ReadQueue
 // then shows every commit that came before.
 //
 // A StepLocks on the empty name lists those of the whole shard, after the step's key if it has one. The answer has a Revision if more may follow.

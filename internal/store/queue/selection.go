@@ -35,10 +35,8 @@ type source func(visit func(Task) bool) error
 
 // sources come in the order in which a task passes through them, so none slips behind a reader.
 func (s Selection) sources(ctx context.Context, store kv.Store) ([]source, error) {
-	if s.State == Waiting || s.State == Held { // A task that has just been sent can be in no other.
-		if err := kv.ClearQueues(ctx, store, SpacePrefix+s.Kind); err != nil {
-			return nil, err
-		}
+	if err := kv.ClearQueues(ctx, store, SpacePrefix+s.Kind); err != nil { // A commit may have sent, finished or cancelled a task.
+		return nil, err
 	}
 	from := func(state State, last kv.Instant, selects func(*Task) bool) source {
 		stored := until(state, last)

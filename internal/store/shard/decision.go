@@ -233,7 +233,7 @@ func (b *Batch) obey(l kv.Lock) kv.Fate {
 
 // Leftovers are what a page of the hunt has found.
 type Leftovers struct {
-	// Decided are for kv.Conclude, and Overdue for kv.Clear.
+	// Decided are for kv.Conclude, and Overdue for kv.ClearEnded.
 	Decided, Overdue []kv.Lock
 	// Rows counts those that were read, overdue or not.
 	Rows int

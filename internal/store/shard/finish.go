@@ -180,20 +180,20 @@ func (b *Batch) decideStaged(l kv.Lock) kv.Fate {
 
 // unstage commits a staged transaction, or withdraws its commit.
 func (b *Batch) unstage(key string, d decision, verdict kv.Fate) kv.Fate {
-	// A new generation has trimmed the claim, and may have lost locks. So it stores no answer, and ends whatever has not committed.
-	current := d.generation == b.generation.number
 	b.Freed = append(b.Freed, d.txn.Key())
 	for _, w := range d.writes {
-		locked := b.stored(recordKey(w.Key))
+		claim := b.stored(recordKey(w.Key))
 		b.resolve(d.txn, w.Key, kv.Drop)
-		if verdict == kv.Apply && current && locked.owner() == d.txn { // The claim may have expired.
+		// A whole claim that outlasts its transaction proves an abort, so it must go. One that has expired is another's
+		// by now, and one that a generation has trimmed must vouch for nothing. A restored file's claims are whole.
+		if verdict == kv.Apply && claim.owner() == d.txn && !b.generation.trims(claim) {
 			b.replace(&w)
 		}
 	}
 	switch {
 	case verdict == kv.Apply:
 		b.decide(key, decision{stage: committed, txn: d.txn, keys: d.keys})
-	case current:
+	case d.generation == b.generation.number: // A later one may have lost locks.
 		b.pend(key, d.txn)
 		return kv.Open
 	default:

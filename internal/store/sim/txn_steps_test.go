@@ -224,7 +224,7 @@ func (a *actor) hunt() (seen int) {
 			a.await("")
 			a.s.batch(index, func(b *shard.Batch) { found = b.Hunt(found.Next, time.Now().Add(time.Hour)) })
 			seen += found.Rows
-			_ = errors.Join(kv.Conclude(a.s.Context(), a, found.Decided), kv.Clear(a.s.Context(), a, found.Overdue))
+			_ = errors.Join(kv.Conclude(a.s.Context(), a, found.Decided), kv.ClearEnded(a.s.Context(), a, found.Overdue))
 		}
 	}
 	return seen
