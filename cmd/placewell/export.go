@@ -154,7 +154,7 @@ func noTable(ctx context.Context, store kv.Store, name string) error {
 	case err != nil:
 		return err
 	}
-	return fmt.Errorf("there is no table %q; `placewell tables` lists them", name)
+	return fmt.Errorf("there is no such table as %q; `placewell tables` lists them", name)
 }
 
 // inspectRecord returns at least one form.

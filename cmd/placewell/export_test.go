@@ -93,7 +93,7 @@ func TestCommandsTellAnEmptyTableFromAMissingOneAndFromACounter(t *testing.T) {
 	must.Pass(t, kv.Txn{}.Give(ctx, store, kv.Writer{}, kv.Key{Space: kv.CounterPrefix + "space", Name: "oslo"}, 7))
 	empty := storedRecord{Table: "empty", table: schema.Summary{Name: "empty", Declared: true}}
 	must.Pass(t, errors.Join(export(ctx, store, empty.table, io.Discard), empty.listKeys(ctx, store)))
-	for name, want := range map[string]string{"space": "placewell export space --counter", "spice": `no table "spice"`} {
+	for name, want := range map[string]string{"space": "placewell export space --counter", "spice": `no such table as "spice"`} {
 		r := storedRecord{Table: name, table: schema.Summary{Name: name}}
 		for _, err := range []error{export(ctx, store, r.table, io.Discard), r.listKeys(ctx, store), r.read(ctx, store, "oslo")} {
 			if err == nil || !strings.Contains(err.Error(), want) {
