@@ -7,6 +7,8 @@ A model reviewing the known issues showed both on real processes, in a plain dep
 **The rule.** Before a write, the stored value and its successor are compared. Each holder of hidden bytes is kept, or is removed, or the write is refused. It counts as removed only if the
 write has no new holder of its type, since a changed or rebuilt holder looks just like one that went and one that came. All writes, sweeps and conversions pass through the one function that checks this.
 
+[A later decision](never-guess-bytes.md) has replaced the comparison of gob's and CBOR's content, and all of the section on orders. They stay here as history.
+
 ## Which bytes does a build not understand?
 
 The runtime can only have the build read the stored bytes and write them again. The options were argued, and only the last three were built.

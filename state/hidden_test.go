@@ -147,10 +147,34 @@ type labels struct{ set map[string]bool }
 func (l labels) MarshalBinary() ([]byte, error)     { return gobMarshal(l.set) }
 func (l *labels) UnmarshalBinary(data []byte) error { return gobUnmarshal(data, &l.set) }
 
-func TestAValueThatHoldsAMapIsNeverRefusedForItsOrder(t *testing.T) {
-	_, table, old, _ := afterTheNewBuild(t, labels{map[string]bool{"first": true}})
+// A knownLabels says that it reads all that any build stores.
+type knownLabels struct{ labels }
+
+func (knownLabels) Understands([]byte) bool { return true }
+
+func TestAValueThatHoldsAMapIsNeverRefusedAtRandom(t *testing.T) {
+	store, first := statetest.NewStore(t), statetest.NewTable[labels]("t")
+	add := func(ctx context.Context, table *state.Table[labels], i int) error {
+		return change(ctx, table, func(l *labels) { l.set[fmt.Sprint(i)] = true })
+	}
+	must.Pass(t, first.Put(store.Deploy(first).Context(), "k", labels{map[string]bool{}}))
+	ctx := store.Deploy(first).Context() // as for a change of settings
 	for i := range 50 {
-		must.Pass(t, change(old, table, func(l *labels) { l.set[fmt.Sprint(i)] = true }))
+		must.Pass(t, add(ctx, first, i%2))
+	}
+
+	second := statetest.NewTable[labels]("t")
+	expectError(t, store.Check(second), "state_test.labels", "Understands")
+	later := store.DeployBreaking(second).Context()
+	for i := range 50 {
+		expectError(t, add(ctx, first, 2+i), "nothing was written")
+		expectError(t, add(later, second, 2+i), "nothing was written")
+		must.Pass(t, change(later, second, func(*labels) {}))
+	}
+
+	_, known, old, _ := afterTheNewBuild(t, knownLabels{labels{map[string]bool{}}})
+	for i := range 50 {
+		must.Pass(t, change(old, known, func(l *knownLabels) { l.set[fmt.Sprint(i)] = true }))
 	}
 }
 
@@ -172,12 +196,16 @@ func (r *ranking) UnmarshalBinary(data []byte) error {
 	return nil
 }
 
-// A type that holds a map needs other fields to keep an order, and the deploy checks for those.
+// With two letters, the old build writes the stored order back every other time.
 func TestAnOrderThatOnlyALaterBuildKeeps(t *testing.T) {
-	ranked := ranking{[]byte("the order of these")}
-	_, table, old, next := afterTheNewBuild(t, ranked)
-	expectError(t, change(old, table, func(r *ranking) { r.letters = append(r.letters, 'z') }), "nothing was written")
-	expectOfNewBuild(next, t, table, ranked)
+	for _, letters := range []string{"ba", "the order of these"} {
+		ranked := ranking{[]byte(letters)}
+		_, table, old, next := afterTheNewBuild(t, ranked)
+		for range 50 {
+			expectError(t, change(old, table, func(r *ranking) { r.letters = append(r.letters, 'z') }), "nothing was written")
+		}
+		expectOfNewBuild(next, t, table, ranked)
+	}
 }
 
 // A write stores the value that it is given, and a value that was read is no different from one that was built.
@@ -191,6 +219,41 @@ func TestACopyUnderAnotherKeyHasWhatItsVersionRead(t *testing.T) {
 		copied, _, wrong := sites.Get(next, "copy")
 		if must.Pass(t, wrong); copied != lisbon {
 			wrong = fmt.Errorf("the copy is %v", copied)
+		}
+		knownbug.Expect(t, "copy-lacks-hidden-bytes", wrong)
+	})
+}
+
+// The same write results from renaming the element, and from moving its site to a new one. Both must keep the zip code.
+func TestAnEqualValueInANewElementIsTakenForTheOneThatWasRead(t *testing.T) {
+	siteEncoding = jsonEncoding
+	type stop struct {
+		Name string
+		Site site
+	}
+	_, stops, old, next := afterTheNewBuild(t, []stop{{"home", lisbon}})
+	must.Pass(t, change(old, stops, func(s *[]stop) { (*s)[0].Name = "flat" }))
+	expectOfNewBuild(next, t, stops, []stop{{"flat", lisbon}})
+	must.Pass(t, change(old, stops, func(s *[]stop) { *s = []stop{{"work", site{city: "Lisbon"}}} }))
+	asBuild(true, func() {
+		stored, _, wrong := stops.Get(next, "k")
+		if must.Pass(t, wrong); stored[0].Site.zip != "" {
+			wrong = fmt.Errorf("the new element is %v", stored[0])
+		}
+		knownbug.Expect(t, "new-element-inherits-hidden-bytes", wrong)
+	})
+}
+
+// A deletion and a write are also how a program says that it means to replace a value, whatever that hides.
+func TestARecordThatIsDeletedAndPutAgainHasWhatItsVersionRead(t *testing.T) {
+	siteEncoding = jsonEncoding
+	_, sites, old, next := afterTheNewBuild(t, lisbon)
+	read, _, err := sites.Get(old, "k")
+	must.Pass(t, errors.Join(err, sites.Delete(old, "k"), sites.Put(old, "k", read)))
+	asBuild(true, func() {
+		stored, _, wrong := sites.Get(next, "k")
+		if must.Pass(t, wrong); stored != lisbon {
+			wrong = fmt.Errorf("the record is %v", stored)
 		}
 		knownbug.Expect(t, "copy-lacks-hidden-bytes", wrong)
 	})

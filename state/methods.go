@@ -7,7 +7,8 @@ import (
 )
 
 // An Understander is a type that marshals itself, and that may write other bytes than it has read: a later format, or a new
-// nonce. Those look just like a loss, so without this method a write that changes such a value is refused.
+// nonce. Those look just like a loss, so without this method a write that changes such a value is refused. A type that writes
+// one value in several ways, as gob does, needs it as soon as another build may have stored such a value.
 //
 // Understands is called on the value that was read from the stored bytes, which are those that UnmarshalBinary or
 // UnmarshalCBOR was given. It reports whether this build knows all that they hold, say by the number of their format.

@@ -105,13 +105,25 @@ var jsonEncoding = byFields(json.Marshal, json.Unmarshal)
 // encodings has the ways in which programs write such methods. Those of CBOR and gob write their map in any order.
 var encodings = map[string]encoding{
 	"json": jsonEncoding,
-	"cbor": byFields(cbor.Marshal, cbor.Unmarshal),
+	"cbor": byFields(cbor.Marshal, cbor.Unmarshal).telling(),
 	"gob":  byFields(gobMarshal, gobUnmarshal).telling(),
 	"text": coded(
 		func(s site) []byte { return []byte(strings.TrimSuffix(s.city+"|"+s.zip, "|")) },
 		func(data []byte) site {
 			city, zip, _ := strings.Cut(string(data), "|")
 			return site{city, zip}
+		},
+	),
+	"strings with their lengths": coded(
+		func(s site) (data []byte) {
+			for _, text := range []string{s.city, "PT", s.zip} {
+				data = append(append(data, byte(len(text))), text...)
+			}
+			return bytes.TrimSuffix(data, []byte{0})
+		},
+		func(data []byte) site {
+			zip := data[4+data[0]:]
+			return site{string(data[1 : 1+data[0]]), string(zip[min(1, len(zip)):])}
 		},
 	),
 	"numbered binary": coded(

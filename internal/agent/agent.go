@@ -171,7 +171,7 @@ func New(config Config) *Agent {
 	a.data = txn.WatchQueues(&leasedStore{config.Store, a.instants, a}, &a.notices)
 	a.session = table.NewSession(table.Config{
 		Store: a.data, Version: config.Version, Gate: a.gate, Begun: beginOperation, Author: a.authorOf, TaskClock: config.TaskDriver.Clock(),
-		Copies: config.Copies, Used: a.noteTableUse,
+		Copies: config.Copies, Used: a.noteTableUse, Serves: a.serving.valid,
 	})
 	a.tableUsers = newTableUsers(a.session.WithOwnCode(), len(program.Modules))
 	a.host = host.New(host.Config{

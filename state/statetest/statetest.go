@@ -68,11 +68,17 @@ func (s *Store) restartExpiry() {
 
 // Check returns the error with which Deploy would reject tables, or nil.
 func (s *Store) Check(tables ...Table) error {
-	described, err := table.Describe(tables)
+	described, err := s.describe(tables)
 	if err != nil {
 		return err
 	}
 	return s.catalog.Check(described, s.consent(tables))
+}
+
+// describe takes the very same tables for the same build.
+func (s *Store) describe(tables []Table) ([]schema.Table, error) {
+	described, err := table.Describe(tables)
+	return table.WithEditionsOf(described, tables, func() uint64 { return uint64(s.origin(tables)) }), err
 }
 
 // Deploy cuts over to a version that declares tables. The version before it
@@ -115,7 +121,7 @@ func (s *Store) deploy(tables []Table, consent schema.Consent) *Version {
 	s.t.Helper()
 	s.Drain()
 	number := s.serving() + 1
-	described, err := table.Describe(tables)
+	described, err := s.describe(tables)
 	s.must(err)
 	s.must(s.catalog.Admit(number, described, consent))
 	s.next = schema.Consent{}

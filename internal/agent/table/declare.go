@@ -72,6 +72,8 @@ type Declaration struct {
 	trusted []reflect.Type
 	// ownCode is set if it has conversions, or types whose marshalling methods are the program's.
 	ownCode bool
+	// checked names its checkedTypes.
+	checked []string
 }
 
 // Any is implemented by whatever embeds a *Declaration.
@@ -101,6 +103,9 @@ func declare(prefix, name string, t reflect.Type, options Options) *Declaration 
 	}
 	if d.err == nil {
 		d.findOwnCode()
+		for _, t := range d.checkedTypes() {
+			d.checked = append(d.checked, t.String())
+		}
 	}
 	if !options.Private {
 		registry.Lock()

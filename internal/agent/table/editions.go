@@ -1,10 +1,12 @@
 package table
 
 import (
-	"bytes"
 	"fmt"
+	"io"
+	"os"
 	"reflect"
 	"slices"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -14,76 +16,69 @@ import (
 // settledPackages have types whose stored formats are published, and do not grow.
 var settledPackages = []string{"net/netip", "net/url", "github.com/shopspring/decimal", "github.com/govalues/decimal"}
 
-// WithEditions returns the program's tables, as Declared gave them, with their Editions. It marshals zero values
-// before any module has opened, which methods need not expect, so only a process that is about to exit may call it.
+// WithEditions returns the program's tables, as Declared gave them, with what a deploy needs to know of their types' methods.
+// It marshals zero values before any module has opened, which methods need not expect, so only a process that is about to exit may call it.
 func WithEditions(described []schema.Table) []schema.Table {
+	return WithEditionsOf(described, registered(), sync.OnceValue(hashOfExecutable))
+}
+
+// WithEditionsOf is WithEditions for the given tables. Build returns schema.Table.Build.
+func WithEditionsOf(described []schema.Table, tables []Any, build func() uint64) []schema.Table {
 	described = slices.Clone(described)
-	for _, each := range registered() {
+	for _, each := range tables {
 		d := each.declaration()
-		if i := slices.IndexFunc(described, d.schema.Equal); i >= 0 {
-			described[i].Editions = d.editions()
+		i := slices.IndexFunc(described, d.schema.Equal)
+		if i < 0 {
+			continue
 		}
+		t := &described[i]
+		for _, typ := range d.checkedTypes() {
+			if t.Editions == nil {
+				t.Editions = map[string]uint64{}
+			}
+			t.Editions[typ.String()] = editionOf(typ)
+			if needsDeclaration(typ) {
+				t.Varying, t.Build = append(t.Varying, typ.String()), build()
+			}
+		}
+		slices.Sort(t.Varying)
+		t.Varying = slices.Compact(t.Varying)
 	}
 	return described
 }
 
-func (d *Declaration) editions() (editions map[string]schema.Edition) {
+// hashOfExecutable returns 0 if it cannot be read.
+func hashOfExecutable() uint64 {
+	path, _ := os.Executable()
+	file, err := os.Open(path)
+	if err != nil {
+		return 0
+	}
+	defer file.Close()
+	hash := xxhash.New()
+	if _, err := io.Copy(hash, file); err != nil {
+		return 0
+	}
+	return hash.Sum64()
+}
+
+// checkedTypes returns those whose methods may differ between builds, and are not trusted.
+func (d *Declaration) checkedTypes() (types []reflect.Type) {
 	for _, f := range d.forms {
 		for _, p := range f.root.all() {
-			if !p.isMarshalled {
-				continue
+			if p.isMarshalled && !isSettled(p.typ) && !slices.Contains(d.trusted, p.typ) && !slices.Contains(types, p.typ) {
+				types = append(types, p.typ)
 			}
-			if editions == nil {
-				editions = map[string]schema.Edition{}
-			}
-			editions[p.typ.String()] = editionOf(p.typ, slices.Contains(d.trusted, p.typ))
 		}
 	}
-	return editions
+	return types
 }
 
-func editionOf(t reflect.Type, trusted bool) schema.Edition {
+// editionOf hashes what can be seen of a type's methods: the fields that they have to store, and how much they write for its zero.
+// The zero's bytes are left out, since they may hold a nonce or the time.
+func editionOf(t reflect.Type) uint64 {
 	zero := blankOf(t, *encoders{}.of(t, ""))
-	told := trusted || reflect.PointerTo(t).Implements(reflect.TypeFor[Understander]())
-	return schema.Edition{
-		Layout:    xxhash.Sum64(appendLayout(nil, t, map[reflect.Type]bool{})),
-		ZeroBytes: len(zero),
-		Trusted:   trusted,
-		Unordered: !told && !isJSON(zero) && writesAMap(t),
-		Settled:   slices.Contains(settledPackages, t.PkgPath()),
-	}
-}
-
-// isJSON reports whether an item of CBOR is the bytes of some JSON. Its lists are compared in order, and its members have none.
-func isJSON(item []byte) bool {
-	var text []byte
-	return decoding.Unmarshal(item, &text) == nil && (parseJSON(text) != nil || string(bytes.TrimSpace(text)) == "null")
-}
-
-// writesAMap reports whether t's methods may have a map to write: one that t holds, or one that they make of its fields.
-func writesAMap(t reflect.Type) bool {
-	return holdsAMap(t, map[reflect.Type]bool{}) || zeroVaries(t)
-}
-
-func zeroVaries(t reflect.Type) bool {
-	defer func() { _ = recover() }() // as in blankOf
-	return varies(reflect.New(t).Interface())
-}
-
-func holdsAMap(t reflect.Type, seen map[reflect.Type]bool) bool {
-	if seen[t] {
-		return false
-	}
-	seen[t] = true
-	switch t.Kind() {
-	case reflect.Map, reflect.Interface:
-		return true
-	case reflect.Struct:
-		return slices.ContainsFunc(slices.Collect(t.Fields()), func(f reflect.StructField) bool { return holdsAMap(f.Type, seen) })
-	case reflect.Pointer, reflect.Slice, reflect.Array:
-		return holdsAMap(t.Elem(), seen)
-	}
-	return false
+	return xxhash.Sum64(appendLayout(fmt.Appendln(nil, len(zero)), t, map[reflect.Type]bool{}))
 }
 
 // appendLayout describes a type's memory, unexported fields included.

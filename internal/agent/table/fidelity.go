@@ -9,181 +9,52 @@ import (
 	"github.com/fxamacker/cbor/v2"
 )
 
-// Only a type's own methods know what its bytes mean. All that the runtime can do is to have this build read the stored
-// bytes and write them again, and to compare the two. Bytes that differ prove nothing, whatever their length:
-// they may be a later format or a new nonce, and they may be a default for what was not understood. Only the program can say.
+// Only a type's own methods know what its bytes mean. A build understands some stored bytes if the type says so, if that very
+// build wrote them, or if it writes them all back, and not by chance. Bytes that differ prove nothing: they may be a later
+// format or a new nonce, and they may be a default for what was not understood.
 
 // An Understander is a type that marshals itself, and says whether its methods read all that some stored bytes hold.
 type Understander interface {
 	Understands(stored []byte) bool
 }
 
-// A comparer with anyOrder is for methods that have been seen to write one value in several ways, as gob and protobuf write a map.
-// It cannot tell those bytes from a list's, so a deploy that gives such a type other fields needs the operator's word.
-type comparer struct{ anyOrder bool }
-
-// holdsItem reports whether one item of CBOR has all of another. The bytes of MarshalBinary are one byte string.
-func (c comparer) holdsItem(stored, again []byte) bool {
-	var x, y any
-	return bytes.Equal(stored, again) || decoding.Unmarshal(stored, &x) == nil && decoding.Unmarshal(again, &y) == nil && c.holdsValue(x, y)
-}
-
-// holdsBytes goes by content in the formats that describe themselves, since their spelling varies between processes and libraries.
-func (c comparer) holdsBytes(stored, again []byte) bool {
-	if bytes.Equal(stored, again) {
-		return true
-	}
-	for _, parse := range []func([]byte) any{parseJSON, parseCBOR, parseGob} {
-		if x, y := parse(stored), parse(again); x != nil && y != nil {
-			return c.holdsValue(x, y)
-		}
-	}
-	return c.anyOrder && isPermutation(stored, again)
-}
-
-func isPermutation(a, b []byte) bool {
-	if len(a) != len(b) {
-		return false
-	}
-	var counts [256]int
-	for i := range a {
-		counts[a[i]]++
-		counts[b[i]]--
-	}
-	return counts == [256]int{}
-}
-
-// holdsValue compares what the parsers give. A map or a list may have gained members.
-func (c comparer) holdsValue(stored, again any) bool {
-	if stored == nil || reflect.TypeOf(stored) != reflect.TypeOf(again) {
-		return stored == nil && again == nil
-	}
-	switch x := stored.(type) {
-	case []byte:
-		return c.holdsBytes(x, again.([]byte))
-	case string:
-		return comparer{}.holdsBytes([]byte(x), []byte(again.(string)))
-	case map[string]any:
-		return holdsMap(c, x, again.(map[string]any))
-	case map[any]any:
-		return holdsMap(c, x, again.(map[any]any))
-	case []any:
-		y := again.([]any)
-		return len(y) >= len(x) && slices.EqualFunc(x, y[:len(x)], c.holdsValue)
-	case cbor.Tag:
-		y := again.(cbor.Tag)
-		return x.Number == y.Number && c.holdsValue(x.Content, y.Content)
-	}
-	return reflect.DeepEqual(stored, again)
-}
-
-func holdsMap[K comparable](c comparer, stored, again map[K]any) bool {
-	for key, value := range stored {
-		if !c.holdsValue(value, again[key]) {
-			return false
-		}
-	}
-	return true
-}
-
-// parseJSON returns nil unless data is an object or an array.
-func parseJSON(data []byte) (value any) {
-	if text := bytes.TrimSpace(data); !json.Valid(text) || text[0] != '{' && text[0] != '[' {
-		return nil
-	}
-	d := json.NewDecoder(bytes.NewReader(data))
-	d.UseNumber()
-	_ = d.Decode(&value) // It is valid.
-	return value
-}
-
-// parseCBOR returns nil unless data is a map.
-func parseCBOR(data []byte) any {
-	var value map[any]any
-	if decoding.Unmarshal(data, &value) != nil || value == nil {
-		return nil
-	}
-	return value
-}
-
-// parseGob returns nil, or the values of a stream of package gob without their types. Each process numbers those as it meets them.
-func parseGob(stream []byte) any {
-	var values []any
-	definesType := false
-	for len(stream) > 0 {
-		size, rest, ok := readGobUint(stream)
-		if !ok || size > uint64(len(rest)) {
-			return nil
-		}
-		id, body, ok := readGobUint(rest[:size])
-		switch isDefinition := id&1 == 1; { // The lowest bit is the sign.
-		case !ok:
-			return nil
-		case isDefinition:
-			definesType = true
-		default:
-			values = append(values, body)
-		}
-		stream = rest[size:]
-	}
-	if !definesType || values == nil {
-		return nil
-	}
-	return values
-}
-
-// readGobUint reads a byte below 128, or else a negated count and that many bytes.
-func readGobUint(data []byte) (n uint64, rest []byte, ok bool) {
-	if len(data) == 0 {
-		return 0, nil, false
-	}
-	if data[0] < 0x80 {
-		return uint64(data[0]), data[1:], true
-	}
-	size := int(-data[0])
-	if size > 8 || size >= len(data) {
-		return 0, nil, false
-	}
-	for _, b := range data[1 : 1+size] {
-		n = n<<8 | uint64(b)
-	}
-	return n, data[1+size:], true
-}
-
 // A reading is what this build makes of the stored bytes of a value that marshals itself.
 type reading struct {
 	stored []byte
 	// again is what it writes for them, or nil if it cannot read or write the value.
-	again []byte
-	// understood is set if that has all of the stored bytes, or if the type says that it has read them all.
+	again      []byte
 	understood bool
 }
 
-func readAgain(p *part, stored []byte) *reading {
+// A reader makes the readings of one write.
+type reader struct {
+	// own names the types that no other build has written, as in schema.Use.
+	own []string
+	// sampled is how many bytes it has marshalled to see whether they vary.
+	sampled int
+}
+
+func (rd *reader) readAgain(p *part, stored []byte) *reading {
 	r, value := &reading{stored: stored}, p.unmarshal(stored)
 	if value != nil {
 		_, _ = guard(func([]byte) (_ []byte, err error) { // An error or a panic leaves the bytes not understood.
 			r.again, err = appendMarshalled(nil, reflect.ValueOf(value).Elem())
-			r.understood = err == nil && (comparer{}.holdsItem(stored, r.again) || saysItUnderstands(value, stored) ||
-				comparer{anyOrder: true}.holdsItem(stored, r.again) && writesAMap(p.typ) && varies(value))
+			r.understood = err == nil && rd.understands(p.typ, value, r)
 			return nil, err
 		}, nil)
 	}
 	return r
 }
 
-// varies reports whether a value's methods write it in more than one way.
-func varies(value any) bool {
-	first, err := cbor.Marshal(value)
-	if err != nil {
-		return false
+func (rd *reader) understands(t reflect.Type, value any, r *reading) bool {
+	switch {
+	case saysItUnderstands(value, r.stored):
+		return true
+	case needsDeclaration(t):
+		return slices.Contains(rd.own, t.String())
 	}
-	for range marshalSamples {
-		if sample, err := cbor.Marshal(value); err == nil && !bytes.Equal(sample, first) {
-			return true
-		}
-	}
-	return false
+	// A type is also sampled where the bytes differ, so that its later writes are not left to chance.
+	return !rd.seesVary(t, value, len(r.again)) && writesBack(value, r.stored, r.again)
 }
 
 // saysItUnderstands asks a value about the bytes that its UnmarshalCBOR or UnmarshalBinary was given.
@@ -192,11 +63,66 @@ func saysItUnderstands(value any, item []byte) bool {
 	if !ok {
 		return false
 	}
+	data, ok := bytesGiven(value, item)
+	return ok && asked.Understands(data)
+}
+
+// bytesGiven returns a copy of what a value's methods are given of its stored item.
+func bytesGiven(value any, item []byte) (data []byte, ok bool) {
 	if _, isCBOR := value.(cbor.Unmarshaler); isCBOR {
-		return asked.Understands(bytes.Clone(item))
+		return bytes.Clone(item), true
 	}
-	var data []byte
-	return decoding.Unmarshal(item, &data) == nil && asked.Understands(data)
+	ok = decoding.Unmarshal(item, &data) == nil
+	return data, ok
+}
+
+// writesBack reports whether the item again has all of stored, in the same order.
+func writesBack(value any, stored, again []byte) bool {
+	if bytes.Equal(stored, again) {
+		return true
+	}
+	_, isCBOR := value.(cbor.Unmarshaler)
+	x, _ := bytesGiven(value, stored)
+	y, _ := bytesGiven(value, again)
+	return !isCBOR && json.Valid(x) && json.Valid(y) && onlyAddsMembers(x, y)
+}
+
+// onlyAddsMembers reports whether some valid JSON is another text, with members added to its objects. It passes over no stored
+// byte but the spaces between values, so a type that stores JSON can gain a field and declare nothing.
+func onlyAddsMembers(stored, again []byte) bool {
+	if bytes.Equal(stored, again) {
+		return true
+	}
+	kind, x := jsonMembers(stored)
+	otherKind, y := jsonMembers(again)
+	if kind == 0 || kind != otherKind || kind == '[' && len(x) != len(y) {
+		return false
+	}
+	for _, member := range x {
+		i := slices.IndexFunc(y, func(other entry) bool { return other.name == member.name })
+		if i < 0 || !onlyAddsMembers(member.value, y[i].value) {
+			return false
+		}
+		y = y[i+1:]
+	}
+	return true
+}
+
+// jsonMembers returns the opening bracket of a valid object or array, and its members in order. For any other value it returns 0.
+func jsonMembers(text []byte) (kind json.Delim, members []entry) {
+	d := json.NewDecoder(bytes.NewReader(text))
+	token, _ := d.Token() // The text is valid, here and below.
+	for kind, _ = token.(json.Delim); kind != 0 && d.More(); {
+		var name []byte
+		if start := d.InputOffset(); kind == '{' {
+			_, _ = d.Token()
+			name = bytes.TrimLeft(text[start:d.InputOffset()], ", \t\r\n")
+		}
+		var value json.RawMessage
+		_ = d.Decode(&value)
+		members = append(members, entry{string(name), value})
+	}
+	return kind, members
 }
 
 // unmarshal returns a pointer to the value, or nil if p's methods do not read data.

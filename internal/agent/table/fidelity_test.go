@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"encoding/gob"
 	"encoding/json"
+	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"net/url"
 	"reflect"
+	"slices"
 	"testing"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"github.com/placewell/placewell/internal/base/must"
 )
@@ -19,49 +23,53 @@ func gobOf(t *testing.T, value any) string {
 	return buf.String()
 }
 
-func TestBytesAreComparedByWhatTheyHold(t *testing.T) {
+func TestBytesAreWrittenBackOnlyIfNoneIsLostOrMoved(t *testing.T) {
 	type (
 		city        struct{ City string }
 		anotherCity struct{ City string }
-		withZip     struct{ City, Zip string }
 	)
 	for _, test := range []struct {
 		name, stored, again string
 		want                bool
 	}{
-		{"an added member", `{"b": 1}`, `{"a":"","b":1}`, true},
+		{"added members", `{"b": 1, "d": [{}]}`, `{"a":"","b":1,"c":0,"d":[{"e":0}]}`, true},
+		{"members in another order", `{"b":1,"a":2}`, `{"a":2,"b":1}`, false},
+		{"a repeated member", `{"a":1,"a":1}`, `{"a":1}`, false},
 		{"a member for a longer one", `{"zip":"1"}`, `{"country":""}`, false},
 		{"an inner member", `[{"a":{"b":1,"c":2}}]`, `[{"a":{"b":1},"added":0}]`, false},
 		{"a zero member", `{"a":1,"b":0}`, `{"a":1}`, false},
-		{"a null member", `{"a":1,"b":null}`, `{"a":1}`, true},
+		{"a null member", `{"a":1,"b":null}`, `{"a":1}`, false},
+		{"a longer list", `[1]`, `[1,0]`, false},
 		{"a rounded number", `[9007199254740993]`, `[9007199254740992]`, false},
-		{"a member of CBOR for a longer one", "\xa1\x61a\x01", "\xa1\x62bb\x00", false},
-		{"another number for gob's type", gobOf(t, anotherCity{"Faro"}), gobOf(t, city{"Faro"}), true},
-		{"a zero field of gob", gobOf(t, withZip{City: "Faro"}), gobOf(t, city{"Faro"}), true},
-		{"a field of gob", gobOf(t, withZip{"Faro", "8"}), gobOf(t, anotherCity{"Faro"}), false},
+		{"a longer name in JSON", `["pro"]`, `["provisional"]`, false},
+		{"bytes that look like CBOR", "\xa1\x61a\x01", "\xa2\x61a\x01\x61b\x00", false},
+		{"another number for gob's type", gobOf(t, anotherCity{"Faro"}), gobOf(t, city{"Faro"}), false},
+		{"strings with their lengths", "\x04Kiel\x02DE\x0518055", "\x04Kiel\x02DE", false},
 		{"another order", "\x12\x01b\x0a\x01a", "\x0a\x01a\x12\x01b", false},
 		{"an appended field", "Faro", "Faro|", false},
-		{"a longer name in JSON", `["pro"]`, `["provisional"]`, false},
 		{"a later format", "\x01Faro", "\x02Faro|", false},
 		{"a lost field", "Faro|8000", "Faro", false},
 	} {
-		if got := new(comparer).holdsBytes([]byte(test.stored), []byte(test.again)); got != test.want {
+		if got := writesBack(new(growing), itemOf(test.stored), itemOf(test.again)); got != test.want {
 			t.Errorf("%s: got %v, want %v", test.name, got, test.want)
 		}
 	}
 }
 
-func TestAnyBytesAreFaithfulToThemselves(t *testing.T) {
+func itemOf[T string | []byte](data T) []byte { return must.Get(cbor.Marshal([]byte(data))) }
+
+func TestNoBytesAreWrittenBackWithSomeLeftOut(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 0))
-	alphabet := []byte("\x00\x01\x02\x03\x7f\x81\xa1\x41\xc1\xf6\xfe\xff{}[]\":1 ")
+	alphabet := []byte("\x00\x01\x02\x03\x7f\x81\xa1\x41\xc1\xf6\xfe\xff{}[]\":,1")
 	for range 20000 {
-		data := make([]byte, r.IntN(8))
+		data := make([]byte, 1+r.IntN(8))
 		for i := range data {
 			data[i] = alphabet[r.IntN(len(alphabet))]
 		}
-		new(comparer).holdsBytes(data, data[:len(data)/2]) // No parser may panic.
-		if !new(comparer).holdsBytes(data, data) {
-			t.Fatalf("%x", data)
+		from := r.IntN(len(data))
+		shorter := slices.Concat(data[:from], data[from+1+r.IntN(len(data)-from):])
+		if !writesBack(new(growing), itemOf(data), itemOf(data)) || writesBack(new(growing), itemOf(data), itemOf(shorter)) {
+			t.Fatalf("%x and %x", data, shorter)
 		}
 	}
 }
@@ -91,12 +99,12 @@ func TestAnEditionFollowsATypesFieldsAndItsZero(t *testing.T) {
 	if len(layouts) != 2 {
 		t.Error("an added field left the layout as it was")
 	}
-	before := editionOf(reflect.TypeFor[growing](), false)
+	before := editionOf(reflect.TypeFor[growing]())
 	growingFields++
-	if editionOf(reflect.TypeFor[growing](), false) == before {
+	if editionOf(reflect.TypeFor[growing]()) == before {
 		t.Error("another format left the edition as it was")
 	}
-	if first, second := editionOf(reflect.TypeFor[sealed](), false), editionOf(reflect.TypeFor[sealed](), false); first != second {
+	if first, second := editionOf(reflect.TypeFor[sealed]()), editionOf(reflect.TypeFor[sealed]()); first != second {
 		t.Error("a nonce changed the edition")
 	}
 }
@@ -125,35 +133,34 @@ func (*gobPair) UnmarshalBinary([]byte) error    { return nil }
 func (*jsonSet) UnmarshalBinary([]byte) error    { return nil }
 func (knownSet) Understands([]byte) bool         { return true }
 
-func TestAnEditionSaysWhetherItsBytesMayComeInAnyOrder(t *testing.T) {
-	for _, test := range []struct {
-		value         any
-		trusted, want bool
-	}{
-		{value: gobSet{}, want: true},
-		{value: gobPair{}, want: true},
-		{value: gobSet{}, trusted: true},
-		{value: knownSet{}},
-		{value: jsonSet{}},
-		{value: gobList{}},
-		{value: netip.Addr{}},
-		{value: url.URL{}},
-	} {
-		if got := editionOf(reflect.TypeOf(test.value), test.trusted).Unordered; got != test.want {
-			t.Errorf("%T, trusted %v: got %v", test.value, test.trusted, got)
-		}
-	}
-}
+// A pairs makes a map of its fields, and a sortedSet stores its map in order.
+type (
+	pairs     struct{ x, y int }
+	sortedSet struct{ members map[string]bool }
+)
 
-func TestOnlyAWellKnownTypeIsSettled(t *testing.T) {
-	for typ, want := range map[reflect.Type]bool{
-		reflect.TypeFor[netip.Addr]():           true,
-		reflect.TypeFor[url.URL]():              true,
-		reflect.TypeFor[struct{ netip.Addr }](): false,
-		reflect.TypeFor[jsonSet]():              false,
-	} {
-		if got := editionOf(typ, false).Settled; got != want {
-			t.Errorf("%v: got %v", typ, got)
-		}
+func (p pairs) MarshalCBOR() ([]byte, error)       { return cbor.Marshal(map[string]int{"x": p.x, "y": p.y}) }
+func (*pairs) UnmarshalCBOR([]byte) error          { return nil }
+func (s sortedSet) MarshalBinary() ([]byte, error) { return fmt.Append(nil, s.members), nil }
+func (*sortedSet) UnmarshalBinary([]byte) error    { return nil }
+
+func TestADeployIsToldWhichTypesNeedADeclaration(t *testing.T) {
+	type record struct {
+		GobSet   gobSet
+		GobList  []gobList
+		GobPair  *gobPair
+		Pairs    pairs
+		Sorted   sortedSet
+		Known    knownSet
+		JSON     jsonSet
+		Growing  growing
+		Address  netip.Addr
+		Location url.URL
+	}
+	d := Declare("t", reflect.TypeFor[record](), Options{Private: true, Trusted: []reflect.Type{reflect.TypeFor[gobPair]()}})
+	described := WithEditionsOf(must.Get(Describe([]Any{d})), []Any{d}, hashOfExecutable)[0]
+	want := []string{"table.gobList", "table.gobSet", "table.pairs", "table.sortedSet"}
+	if !slices.Equal(described.Varying, want) || described.Build == 0 || len(described.Editions) != len(want)+3 {
+		t.Errorf("got %q of %v, in the build %x", described.Varying, described.Editions, described.Build)
 	}
 }

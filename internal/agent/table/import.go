@@ -202,9 +202,10 @@ func (d *Declaration) lostOf(l line, record []byte, use schema.Use) *node {
 			held[spelling{n.typ, string(n.data)}]++
 		}
 	}
+	rd := reader{own: use.Own}
 	for _, n := range given.marshalled {
 		key := spelling{n.typ, string(n.data)}
-		if held[key]--; held[key] < 0 && n.data != nil && !slices.Contains(d.trusted, n.typ) && !readAgain(n.part, n.data).understood {
+		if held[key]--; held[key] < 0 && n.data != nil && !slices.Contains(d.trusted, n.typ) && !rd.readAgain(n.part, n.data).understood {
 			return n
 		}
 	}

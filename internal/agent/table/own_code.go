@@ -20,7 +20,7 @@ var ErrNeedsModule = errors.New("its conversions and marshalling methods run onl
 
 // findOwnCode sets d.ownCode, once d has its forms.
 func (d *Declaration) findOwnCode() {
-	isOwn := func(p *part) bool { return p.isMarshalled && !slices.Contains(settledPackages, p.typ.PkgPath()) }
+	isOwn := func(p *part) bool { return p.isMarshalled && !isSettled(p.typ) }
 	d.ownCode = len(d.forms) > 1 || len(d.merges) > 0 || slices.ContainsFunc(d.forms[0].root.all(), isOwn)
 }
 

@@ -81,13 +81,14 @@ func (p *preserver) readOld() {
 		written[spelling{n.typ, string(n.data)}] = true
 	}
 	p.readings, p.declared = map[*node]*reading{}, map[*node]bool{}
+	rd := reader{own: p.use.Own}
 	for _, n := range p.old.marshalled {
 		if n.data == nil || written[spelling{n.typ, string(n.data)}] || slices.Contains(p.trusted, n.typ) {
 			continue
 		}
-		r := readAgain(n.part, n.data)
+		r := rd.readAgain(n.part, n.data)
 		mayRespell := !p.use.Superseded && r.understood
-		if !bytes.Equal(r.again, r.stored) && (!mayRespell || n.isInKey()) {
+		if !r.understood || !bytes.Equal(r.again, r.stored) && (!mayRespell || n.isInKey()) {
 			p.readings[n], p.declared[n] = r, r.understood && saysItUnderstands(n.unmarshal(n.data), n.data)
 		}
 	}
@@ -275,7 +276,7 @@ func (p *preserver) keepMarshalled() (map[*node][]byte, error) {
 	}
 	for _, n := range m.old {
 		if isRemoved := n.isRemovable() && !added[n.typ] && !p.converts; !isRemoved && !p.mayReplace(n) {
-			return nil, p.refuse("%s holds bytes that this version's methods of %s do not write back, and the write may drop them; "+
+			return nil, p.refuse("%s holds bytes that this version's methods of %s do not always write back, and the write may drop them; "+
 				"if the methods have read them all, say so by a method Understands, and if those bytes are not wanted, give the table state.TrustMethods", n.described(), n.typ)
 		}
 	}

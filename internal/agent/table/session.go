@@ -31,6 +31,8 @@ type Config struct {
 	Author func(ctx context.Context) Author
 	// Used, if set, is called with the caller's context when the program reads or writes the values of a table that has code of its own.
 	Used func(ctx context.Context, table string, writes bool)
+	// Serves, if set, reports whether no later version can have been cut to, which the policy may tell only later.
+	Serves func() bool
 	// Tables, if it is not nil, stands in for the program's tables.
 	Tables []Any
 	// Copies is nil without a node. Recent then reads from the store.
@@ -120,10 +122,15 @@ func (s *Session) Close() { s.cancel() }
 
 // use returns how this process reads and writes the records of d.
 func (s *Session) use(d *Declaration) schema.Use {
-	if p := s.policy.Load(); p != nil {
-		return p.Uses[d.schema.Name]
+	p := s.policy.Load()
+	if p == nil {
+		return schema.Use{Own: d.checked} // No manager runs another build.
 	}
-	return schema.Use{}
+	use := p.Uses[d.schema.Name]
+	if use.Own != nil && s.config.Serves != nil && !s.config.Serves() {
+		use.Own = nil
+	}
+	return use
 }
 
 func (s *Session) admit(ctx context.Context, write bool) error {

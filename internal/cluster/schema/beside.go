@@ -17,25 +17,24 @@ func (c *Catalog) beside(r Release, uses map[string]Use) map[string]Use {
 	for _, t := range r.Tables {
 		if use, ok := uses[t.Name]; ok {
 			use.Superseded, use.Draining, use.Plain = draining || r.Rollback, draining, c.plain(t)
+			if draining {
+				use.Own = nil
+			}
 			uses[t.Name] = use
 		}
 	}
 	return uses
 }
 
-// changedEditions names the types that both a and b have, and whose two editions differ in a way that matters.
-func changedEditions(a, b map[string]Edition, matters func(a, b Edition) bool) (types []string) {
-	for name, edition := range a {
-		if other, has := b[name]; has && matters(edition, other) {
+// changedEditions names the types that both tables have, in different editions.
+func changedEditions(a, b Table) (types []string) {
+	for name, edition := range a.Editions {
+		if other, has := b.Editions[name]; has && other != edition {
 			types = append(types, name)
 		}
 	}
 	slices.Sort(types)
 	return types
-}
-
-func mayRefuseWrites(a, b Edition) bool {
-	return !a.Trusted && !b.Trusted && (a.Layout != b.Layout || a.ZeroBytes != b.ZeroBytes)
 }
 
 // plain returns Use.Plain. It has only fields that a Rest would hold.
@@ -74,9 +73,13 @@ func (c *Catalog) Warnings(tables []Table, erase []FieldName) (warnings []string
 		warn := func(format string, args ...any) {
 			warnings = append(warnings, fmt.Sprintf("table %q: ", t.Name)+fmt.Sprintf(format, args...))
 		}
-		for _, name := range changedEditions(t.Editions, last.Editions, mayRefuseWrites) {
+		for _, name := range changedEditions(t, last) {
 			warn("%s marshals itself, and has changed; a write that changes such a value is refused if its version's methods "+
 				"would drop some of the stored bytes, as during this rollout or after a rollback", name)
+		}
+		for _, name := range t.Varying {
+			warn("%s may write one value in several ways, so it needs the method Understands, or state.TrustMethods, "+
+				"for a write to change such a value once another build may have stored it", name)
 		}
 		for _, f := range t.Forms {
 			serving, _ := last.form(f.Number)

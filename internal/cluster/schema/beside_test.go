@@ -12,7 +12,7 @@ import (
 func ordersWith(edition uint64, more ...Field) []Table {
 	fields := []Field{{Type: "struct", Carrier: 1}, {Path: "Lines", Type: "[]struct", Carrier: 2}}
 	form := Form{ID: 1, Fields: append(fields, more...)}
-	return []Table{{Name: "orders", Forms: []Form{form}, Writable: 1, Editions: map[string]Edition{"shop.Address": {Layout: edition}}}}
+	return []Table{{Name: "orders", Forms: []Form{form}, Writable: 1, Editions: map[string]uint64{"shop.Address": edition}}}
 }
 
 func cutTo(t *testing.T, c *Catalog, version uint64, tables []Table, consent Consent) {

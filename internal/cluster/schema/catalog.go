@@ -94,7 +94,7 @@ func (c *Catalog) admit(version uint64, tables []Table, consent Consent) {
 		use := c.use(t, consent)
 		use.Since = c.since(version, t, use)
 		use.Indexes = c.epochs(version, t, consent)
-		use.Ends = c.ends(t, use.Indexes)
+		use.Ends, use.Own = c.ends(t, use.Indexes), c.own(t)
 		put(&r.Uses, t.Name, use)
 		if keepFor := c.expiry(t, consent); keepFor > 0 {
 			put(&r.Expiries, t.Name, keepFor)
@@ -232,10 +232,8 @@ func (c *Catalog) noteWrites() {
 
 // last returns the declaration of a table that served last, even if no version has it now.
 func (c *Catalog) last(table string) (Table, bool) {
-	for _, r := range slices.Backward(c.Releases) {
-		if t, ok := r.table(table); ok && r.Phase != Admitted {
-			return t, true
-		}
+	if r, t := c.lastCut(table); r != nil {
+		return t, true
 	}
 	t, ok := c.Last[table]
 	return t, ok

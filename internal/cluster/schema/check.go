@@ -42,7 +42,7 @@ func (c *Catalog) Check(tables []Table, consent Consent) error {
 	err := eachTable(tables, func(t Table) error {
 		err := cmp.Or(c.checkMerges(t), c.checkReads(t), c.checkFields(t, consent))
 		if err == nil && !consent.Breaking {
-			err = cmp.Or(c.checkDroppedForms(t), c.checkPackages(t), c.checkOrders(t, consent), c.checkUnguarded(t, consent),
+			err = cmp.Or(c.checkDroppedForms(t), c.checkPackages(t), c.checkVarying(t, consent), c.checkUnguarded(t, consent),
 				c.checkOthers(t, consent), c.checkOneWay(t), c.checkRefills(t, consent))
 		}
 		return err

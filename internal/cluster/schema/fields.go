@@ -106,8 +106,6 @@ type History struct {
 	Expected [][]Form `cbor:",omitempty"`
 	// CopyOf is the table from whose backup the records were copied, or "".
 	CopyOf string `cbor:",omitempty"`
-	// Editions has the last of each type that marshals itself, even if the build that serves lacks that type.
-	Editions map[string]Edition `cbor:",omitempty"`
 }
 
 // erasing reports whether a field has been erased, and some record may still hold it.
@@ -142,7 +140,7 @@ func (c *Catalog) fields(table string, number uint64) []Field {
 // noteFields brings a table's history up to date for the cut of r, which declares it as t.
 func (c *Catalog) noteFields(r Release, t Table) {
 	h := c.Histories[t.Name]
-	h.Fields, h.Numbers, h.Editions = maps.Clone(h.Fields), maps.Clone(h.Numbers), editionsAfter(h.Editions, r, t)
+	h.Fields, h.Numbers = maps.Clone(h.Fields), maps.Clone(h.Numbers)
 	erased := slices.DeleteFunc(slices.Clone(r.Uses[t.Name].Erasures), func(e Erasure) bool { return e.Stamp <= latest(h.Erasures) })
 	h.Erasures = slices.Concat(h.Erasures, erased)
 	for _, f := range t.Forms {

@@ -19,6 +19,7 @@ func (c *Catalog) Recall(copied map[string]History) {
 			ours.KeepFor = theirs.KeepFor // Its zero would mean for ever.
 		}
 		put(&c.Histories, table, ours.joined(theirs))
+		c.disown(table)
 	}
 }
 
@@ -47,6 +48,7 @@ func (c *Catalog) Copied(table string, source History) {
 	joined := h.joined(source)
 	joined.KeepFor, joined.Indexes, joined.Reindex = 0, h.Indexes, h.Reindex
 	put(&c.Histories, table, joined)
+	c.disown(table)
 }
 
 // Expect records that a copy may give a table records with the given sets of forms. With none, it records that the copy has ended.
@@ -73,6 +75,7 @@ func (c *Catalog) WentBack() {
 		h.Resweep = len(h.Erasures) > 0
 		h.Reindex, h.Indexes = h.hasEntries(), nil
 		c.Histories[table] = h
+		c.disown(table)
 	}
 }
 
@@ -92,10 +95,7 @@ func (h History) joined(theirs History) History {
 	joined.Resweep = len(joined.Erasures) > 0
 	joined.Reindex = h.hasEntries() || theirs.hasEntries()
 	joined.Expected, joined.CopyOf = h.Expected, cmp.Or(h.CopyOf, theirs.CopyOf)
-	joined.KeepFor, joined.Editions = longer(h.KeepFor, theirs.KeepFor), maps.Clone(h.Editions)
-	for name, edition := range theirs.Editions {
-		putEdition(&joined.Editions, name, edition)
-	}
+	joined.KeepFor = longer(h.KeepFor, theirs.KeepFor)
 
 	for _, number := range slices.AppendSeq(slices.Collect(maps.Keys(h.Fields)), maps.Keys(theirs.Fields)) {
 		ours, copied := h.surviving(number, theirs.Erasures), theirs.surviving(number, h.Erasures)

@@ -68,27 +68,15 @@ type Table struct {
 	Indexes []string `cbor:",omitempty" json:",omitempty"`
 	// Refilled has those of the Indexes whose entries depend on this build's marshalling methods, sorted.
 	Refilled []string `cbor:",omitempty" json:",omitempty"`
-	// Editions describes each type in it that marshals itself, by the type's name.
-	// Only the description that a deploy asks for has them, so Equal leaves them out.
-	Editions map[string]Edition `cbor:",omitempty" json:",omitempty"`
-	// ErasesCarried is set by the library of v0.8.0, and by no other. That release's managers need it, and they may lead until all are upgraded.
+	// Editions has a hash of each type in it that marshals itself and is not trusted, by the type's name. One that changes suggests
+	// other methods. Only the description that a deploy asks for has them, Varying and Build, so Equal leaves those out.
+	Editions map[string]uint64 `cbor:",omitempty" json:",omitempty"`
+	// Varying names those of the Editions that may write one value in several ways, and lack the method Understands.
+	Varying []string `cbor:",omitempty" json:",omitempty"`
+	// Build is a hash of the binary, if there are such types.
+	Build uint64 `cbor:",omitempty" json:",omitempty"`
+	// ErasesCarried is set by the library of v0.8.0, and by no other.
 	ErasesCarried bool `cbor:",omitempty" json:",omitempty"`
-}
-
-// An Edition is what can be seen of a type that marshals itself. One that changes suggests other methods.
-type Edition struct {
-	// Layout is a hash of the fields that the methods have to store, unexported ones included.
-	Layout uint64
-	// ZeroBytes is how much they write for its zero. The bytes themselves may hold a nonce or the time.
-	ZeroBytes int `cbor:",omitempty" json:",omitempty"`
-	// Trusted is set if the table has state.TrustMethods for it.
-	Trusted bool `cbor:",omitempty" json:",omitempty"`
-	// Unordered is set if a write takes its stored bytes in another order for the same value, and the program has not said that they are.
-	Unordered bool `cbor:",omitempty" json:",omitempty"`
-	// Settled is set for a well-known type that writes the same bytes in every build.
-	Settled bool `cbor:",omitempty" json:",omitempty"`
-	// Changed is set in a History once the type has had two editions, of which one may drop what the other stores.
-	Changed bool `cbor:",omitempty" json:",omitempty"`
 }
 
 // Policy tells the processes of one version how to use the tables.

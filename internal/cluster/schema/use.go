@@ -22,6 +22,8 @@ type Use struct {
 	// Indexes has the epoch of each index that it declares. Ends has those that it must end before it writes.
 	Indexes map[string]Epoch `cbor:",omitempty"`
 	Ends    []IndexEpoch     `cbor:",omitempty"`
+	// Own names those of the table's Varying types that no other build has written. A Policy has none once a later version serves.
+	Own []string `cbor:",omitempty"`
 
 	// The rest is only in a Policy, since it changes as other versions come: see beside.
 
