@@ -9,6 +9,7 @@ import (
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/localpg"
 	"github.com/placewell/placewell/internal/testing/knownbug"
+	"github.com/placewell/placewell/internal/transport/pki"
 )
 
 // follower starts a standby with a name, and returns once it streams.
@@ -168,15 +169,16 @@ func TestRestoredManagersVouchForNoPromotion(t *testing.T) {
 	follower(t, primary, "far")
 	seen := c.shownMark()
 	servers[1].stop()
-	dropped.Crash()
+	must.Pass(t, dropped.Set("primary_conninfo", ""))
 	must.Eventually(t, "the spare has taken its place", func() bool {
-		_, err := c.store().Get(t.Context(), anyKey)
+		client := c.client(pki.Process)
+		defer client.Close() // It must not be left to testify.
+		_, err := client.Get(t.Context(), anyKey)
 		return err == nil && c.fence.Load() != nil
 	})
 
 	servers[1].config.Dir = t.TempDir()
 	c.loseZone(servers, primary, func() *localpg.Server {
-		must.Pass(t, dropped.Start())
 		promote(t, dropped)
 		for _, s := range servers {
 			s.stopReminders()
