@@ -92,3 +92,17 @@ func TestUpLeavesNothingBehind(t *testing.T) {
 		})
 	}
 }
+
+func TestUpWaitsForTheSecretsThatItsSettingsName(t *testing.T) {
+	t.Parallel()
+	o, address := operator{t: t, dir: t.TempDir()}, ownBlock()+"1"+gatewayPort
+	must.Pass(t, os.WriteFile(o.dir+"/app.toml", []byte("secrets = 'apart'\nbilling.password = '${secret:billing-db}'"), 0o600))
+	up := o.command(t.Context(), "up", probe, "--config", "app.toml", "--http", address, "--machines", "1", "--managers", "1")
+	output, wait := background(t, up)
+	must.Eventually(t, "the cluster is up", func() bool { return strings.Contains(output(), "Ctrl-C") })
+	contains(t, output(), "placewell secret set billing-db", "--config app.toml")
+	must.Pass(t, os.WriteFile(o.dir+"/secrets.toml", []byte("billing-db = 'password'"), 0o600))
+	contains(t, o.ok("secret", "import", "secrets.toml"), "stored")
+	must.Pass(t, syscall.Kill(-up.Process.Pid, syscall.SIGINT))
+	must.Pass(t, wait())
+}

@@ -13,7 +13,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	programs "github.com/placewell/placewell/internal/agent/settings"
 	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/trial/local"
 )
 
@@ -73,13 +75,8 @@ $PLACEWELL_CREDENTIAL names another. Its data ends with it.`,
 		out := cmd.OutOrStdout()
 		fmt.Fprintln(out, "logs:", filepath.Join(cluster.Dir, "logs"))
 		if len(args) == 1 {
-			deploy := rootCommand()
-			words := []string{"deploy", "--credential", cluster.Credential()}
-			if file := cmp.Or(*config, developerSettings(args[0])); file != "" {
-				words = append(words, "--config", file)
-			}
-			deploy.SetArgs(append(words, "--", args[0]))
-			if err := deploy.ExecuteContext(cmd.Context()); err != nil {
+			file := cmp.Or(*config, os.Getenv(control.ConfigEnv), developerSettings(args[0]))
+			if err := deployFirst(cmd, cluster.Credential(), args[0], file); err != nil {
 				return err
 			}
 		}
@@ -101,6 +98,25 @@ $PLACEWELL_CREDENTIAL names another. Its data ends with it.`,
 		}
 	}
 	return cmd
+}
+
+// deployFirst deploys a program to a new cluster. That has no secrets, so if the settings name any, it only says what to do.
+func deployFirst(up *cobra.Command, credential, program, file string) error {
+	text, _ := os.ReadFile(file) // The deploy reports a file that cannot be read.
+	if names := programs.Named(text); len(names) > 0 {
+		fmt.Fprintf(up.OutOrStdout(), "%s names secrets, so nothing is deployed yet. In this directory, run:\n", file)
+		for _, name := range names {
+			fmt.Fprintln(up.OutOrStdout(), "    placewell secret set", name)
+		}
+		fmt.Fprintln(up.OutOrStdout(), "    placewell deploy", program, "--config", file)
+		return nil
+	}
+	deploy, words := rootCommand(), []string{"deploy", "--credential", credential}
+	if file != "" {
+		words = append(words, "--config", file)
+	}
+	deploy.SetArgs(append(words, "--", program))
+	return deploy.ExecuteContext(up.Context())
 }
 
 func checkAlone() error {

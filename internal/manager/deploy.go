@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/placewell/placewell/internal/agent/settings"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager/admin"
@@ -51,6 +52,9 @@ func (r *leaderState) deploy(ctx context.Context, d admin.Deploy) (admin.Rollout
 	request.Margins, request.Note.Credential = d.Margins, operatorOf(ctx).Name
 	if d.Rollback {
 		return r.rollBack(ctx, request, d)
+	}
+	if err := settings.CheckReferences(d.Release.Config); err != nil && !d.KeepSettings {
+		return admin.Rollout{}, fmt.Errorf("settings: %w", err)
 	}
 	var err error
 	request.Build, err = buildOf(d.Release)

@@ -28,12 +28,42 @@ var secretName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}$`)
 // errUnresolved is for a program that reads such a file by itself.
 var errUnresolved = errors.New("settings: only a cluster can fill in a file with " + ApartLine + "; to run the program alone, give it a file that has the values")
 
+var errMisnamed = errors.New("a text that names a secret must be " + referenceStart + "NAME} and nothing else")
+
 // CheckSecretName returns an error unless a file could name a secret so. The error does not quote the name, which may be a value given by mistake.
 func CheckSecretName(name string) error {
 	if !secretName.MatchString(name) {
 		return errors.New("a secret's name has 1 to 64 letters, digits or _.- and begins with a letter or digit")
 	}
 	return nil
+}
+
+// likeReference matches the start of a text that names a secret, even with a slip in it.
+var likeReference = regexp.MustCompile(`(?i)\$\{\s*secrets?\s*[:.]`)
+
+// CheckReferences refuses a file, as its author wrote it, in which the name of a secret would become a value.
+func CheckReferences(file []byte) (problem error) {
+	apart := Apart(file)
+	ReplaceTexts(file, func(_ []string, text string) string {
+		switch {
+		case !likeReference.MatchString(text):
+		case !apart:
+			problem = fmt.Errorf("a text names a secret as %sNAME}, so the file must begin with the line %s", referenceStart, ApartLine)
+		case !strings.HasPrefix(text, referenceStart):
+			problem = errMisnamed
+		}
+		return text
+	})
+	return problem
+}
+
+// Named returns the secrets that a file names.
+func Named(file []byte) (names []string) {
+	_, _ = Resolve(file, func(name string) (string, error) { // A deploy reports what is wrong with the file.
+		names = append(names, name)
+		return "", nil
+	})
+	return slices.Compact(slices.Sorted(slices.Values(names)))
 }
 
 // Apart reports whether a file declares that its secrets are set apart.
@@ -72,7 +102,7 @@ func Resolve(file []byte, secret func(name string) (string, error)) ([]byte, err
 		name, ends := strings.CutSuffix(name, "}")
 		if !starts || !ends || CheckSecretName(name) != nil {
 			// Only a whole value is hidden in logs.
-			problems = append(problems, fmt.Errorf("a text that names a secret must be %sNAME} and nothing else", referenceStart))
+			problems = append(problems, errMisnamed)
 			return given
 		}
 		value, err := secret(name)
