@@ -9,7 +9,7 @@ The verdicts on the tests are in [changed-tests](changed-tests.md#changes-after-
 | --- | --- |
 | A build of v0.8.0 erased a field that its successor had added to a type that marshals itself. The deploy needed no flag, and gave no warning. | [Fixed](bugs/previous-release-erases-field-in-marshalled-type.md). The deploy is refused. |
 | Machines that joined during a rollout counted as a zone's return. When four became six at the cut, a build that failed half of a route was only `doubtful`, and went on serving. | [Fixed](bugs/lost-zone-rolls-back-good-build.md). The same run now rolls it back. |
-| A restore of the managers serves a bad build whose watch the backup had caught. | [Open](bugs/restore-ends-a-watch.md), with an expected failure. |
+| A restore of the managers serves a bad build whose watch the backup had caught. | [Since fixed](bugs/restore-ends-a-watch.md), with an expected failure. |
 | The slow shard's new test passed without its fix, once its lag had been lowered. | Its author [replaced it](changed-tests.md#changes-after-b3920d80). |
 
 The reviewer wrote the two fixes, and nobody else has read them.

@@ -38,8 +38,13 @@ func oneSecretName(_ *cobra.Command, args []string) error {
 	return programs.CheckSecretName(args[0])
 }
 
+func refillFlag(cmd *cobra.Command) *bool {
+	return cmd.Flags().Bool("allow-breaking", false, "allow an index to refuse reads until it has been filled again")
+}
+
 func secretSetCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "set NAME", Short: "Set a secret to the standard input, without its last line end", Args: oneSecretName}
+	allowBreaking := refillFlag(cmd)
 	return operate(cmd, func(ctx context.Context, o operator) error {
 		input, err := io.ReadAll(io.LimitReader(cmd.InOrStdin(), admin.MaxSecretBytes+3))
 		if err != nil {
@@ -49,7 +54,7 @@ func secretSetCommand() *cobra.Command {
 		if ended {
 			value = strings.TrimSuffix(value, "\r")
 		}
-		return o.setSecrets(ctx, admin.SecretsChange{Set: map[string]string{o.args[0]: value}})
+		return o.setSecrets(ctx, admin.SecretsChange{Set: map[string]string{o.args[0]: value}, AllowBreaking: *allowBreaking})
 	})
 }
 
@@ -61,11 +66,13 @@ func secretImportCommand() *cobra.Command {
 		}
 		return nil
 	}
+	allowBreaking := refillFlag(cmd)
 	return operate(cmd, func(ctx context.Context, o operator) error {
 		change, err := readSecrets(o.args[0])
 		if err != nil {
 			return err
 		}
+		change.AllowBreaking = *allowBreaking
 		return o.setSecrets(ctx, change)
 	})
 }
@@ -96,6 +103,8 @@ func (o operator) setSecrets(ctx context.Context, change admin.SecretsChange) er
 			err = fmt.Errorf("%w\nthe new value is stored, and every later version will have it; if it is wrong, set it again", err)
 		case err == nil && r.Version == 0:
 			fmt.Fprintln(o.out, "stored; the program does not use it yet")
+		case err == nil && r.Undone != 0:
+			r.Undone = 0 // It has served with the new value, and so will the rollback.
 		}
 		return r, err
 	})

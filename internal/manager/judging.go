@@ -93,14 +93,12 @@ func (j *judging) notesFor(before, next *rollout.State) []records.Write {
 // comparedWith returns the version against which green is judged.
 func comparedWith(state *rollout.State, green rollout.Rollout) control.Version {
 	blue := state.Before(green.Version)
-	if !green.Rollback {
+	if !green.Rollback && !green.FollowsRestore() {
 		return blue
 	}
-	// It tries a bad release's texts on the binary before that release.
-	for _, left := range state.Rollouts {
-		if left.Version == blue {
-			return comparedWith(state, left)
-		}
+	// It tries a bad release's texts on the binary before that release, or goes on with a watch that a restore has ended.
+	if left := state.Judgement(blue); left.Version != 0 {
+		return comparedWith(state, left)
 	}
 	return 0
 }
@@ -150,6 +148,9 @@ func (r *leaderState) judgeOnce() error {
 		r.follow(judge.Watch{Blue: state.Serving.Version})
 		return nil
 	}
+	if green.Unjudged() && green.FollowsRestore() && state.Serving.Build.Bad {
+		return r.conclude(green.Version, judge.Verdict{Result: judge.Bad, Text: state.Judgement(state.Before(green.Version)).Evidence})
+	}
 	if green.Unjudged() && r.twins(state.Serving.Build, state.Earlier[len(state.Earlier)-1]) {
 		return r.conclude(green.Version, r.verdictOnTwin(state, green.Version))
 	}
@@ -186,8 +187,7 @@ func (r *leaderState) judgeOnce() error {
 // so it gets no better than the latest verdict on its build, which may be from before a rollback to it.
 func (r *leaderState) verdictOnTwin(state *rollout.State, version control.Version) judge.Verdict {
 	const same = "its binary and settings are those of the version before"
-	before := state.Before(version)
-	if slices.ContainsFunc(state.Rollouts, func(each rollout.Rollout) bool { return each.Version == before && each.Regression != "" }) {
+	if state.Judgement(state.Before(version)).Regression != "" {
 		return judge.Verdict{Result: judge.Doubtful, Text: same + ", which had regressed"}
 	}
 	for _, earlier := range slices.Backward(state.Rollouts) {

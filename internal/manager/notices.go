@@ -13,7 +13,7 @@ const mostNotices = 1000
 // allNotices returns this leader's notices and those of the machines that are up.
 func (r *leaderState) allNotices(snapshot fleet.Snapshot) []notice.Notice {
 	resigned, _ := resignedKey.Get(r.group.State()) // A status is worth having without it.
-	lists := [][]notice.Notice{r.notices.List(), resigned, stranded(r.state()), r.healer.round.Load().notices}
+	lists := [][]notice.Notice{r.notices.List(), resigned, stranded(r.state()), restartedRegression(r.state()), r.healer.round.Load().notices}
 	for _, n := range snapshot.Nodes {
 		if !n.Up {
 			continue

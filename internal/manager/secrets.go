@@ -38,12 +38,8 @@ func (r *leaderState) resolveNext(_ context.Context, file []byte) ([]byte, error
 }
 
 // namedBy returns the secrets that a build's settings name.
-func (r *leaderState) namedBy(origin control.Version) (names []string) {
-	_, _ = settings.Resolve(r.settingsOf(origin), func(name string) (string, error) { // The file has been accepted.
-		names = append(names, name)
-		return "", nil
-	})
-	return names
+func (r *leaderState) namedBy(origin control.Version) []string {
+	return settings.Named(r.settingsOf(origin))
 }
 
 // secretsInUse returns the names that each version needs, of those that run or wait to.
@@ -95,7 +91,7 @@ func (r *leaderState) changeSecrets(ctx context.Context, change admin.SecretsCha
 	var err error
 	if needed {
 		note := rollout.Note{By: change.By, Credential: operatorOf(ctx).Name, Message: fmt.Sprintf("%.*s", maxNote, change.String())}
-		if next, err = state.Submit(rollout.Request{ID: change.ID, Again: true, AllowBreaking: true, Note: note}, time.Now()); err == nil {
+		if next, err = state.Submit(rollout.Request{ID: change.ID, Again: true, AllowBreaking: change.AllowBreaking, Note: note}, time.Now()); err == nil {
 			err = r.advance(next, nil, write)
 		}
 	} else {

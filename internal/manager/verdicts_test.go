@@ -1,13 +1,11 @@
 package manager_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/manager/admin"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 func TestABadBuildThatIsDeployedAgainIsNotCalledGood(t *testing.T) {
@@ -39,18 +37,46 @@ func TestARestartDoesNotClearABadBuildThatWasRestored(t *testing.T) {
 }
 
 func TestABackupFromABadBuildsWatchBringsBackNoBadBuild(t *testing.T) {
+	for name, moment := range map[string]func(admin.Rollout) bool{
+		"before its verdict": func(r admin.Rollout) bool { return r.Version == 3 && r.State == admin.Draining },
+		"as it is undone":    func(r admin.Rollout) bool { return r.Verdict == admin.Bad },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				c := startCluster(t, 1, 2, shortLease)
+				c.deploy("b1", judged(""))
+				good := c.deploy("b2", judged(""))
+				broken := judged(answers500)
+				broken.JudgeFor = 10 * time.Second
+				var restore func(forgetShards bool)
+				_, _ = c.deployBad(broken, func(r admin.Rollout) {
+					if restore == nil && moment(r) {
+						restore = c.backUp()
+					}
+				})
+				restore(false)
+				var serving admin.Rollout
+				c.eventually("a build serves again", func() bool {
+					status := c.status()
+					serving = status.Rollouts[len(status.Rollouts)-1]
+					return serving.State == admin.Done && serving.Version == status.Serving
+				})
+				c.equal(serving.Binary, good.Binary)
+			})
+		})
+	}
+}
+
+func TestABackupFromAGoodBuildsWatchKeepsIt(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		c := startCluster(t, 1, 2, shortLease)
 		c.deploy("b1", judged(""))
-		c.deploy("b2", judged(""))
-		broken := judged(answers500)
-		broken.JudgeFor = 10 * time.Second
 		var restore func(forgetShards bool)
-		bad, _ := c.deployBad(broken, func(r admin.Rollout) {
-			if restore == nil && r.Version == 3 && r.State == admin.Draining {
+		good := must(c.Deploy(t.Context(), c.binary("b2"), judged(""), func(r admin.Rollout) {
+			if restore == nil && r.State == admin.Draining {
 				restore = c.backUp()
 			}
-		})
+		}))(t)
 		restore(false)
 		var serving admin.Rollout
 		c.eventually("a build serves again", func() bool {
@@ -58,10 +84,6 @@ func TestABackupFromABadBuildsWatchBringsBackNoBadBuild(t *testing.T) {
 			serving = status.Rollouts[len(status.Rollouts)-1]
 			return serving.State == admin.Done && serving.Version == status.Serving
 		})
-		var wrong error
-		if serving.Binary == bad.Binary {
-			wrong = fmt.Errorf("the bad build serves as version %d, with the verdict %q", serving.Version, serving.Verdict)
-		}
-		knownbug.Expect(t, "restore-ends-a-watch", wrong)
+		c.equal([]any{serving.Binary, serving.Verdict}, []any{good.Binary, admin.Good})
 	})
 }

@@ -98,6 +98,11 @@ func (c *Client) roll(
 	if err == nil {
 		back, err = c.awaitUndoing(ctx, back, progress)
 	}
+	for err == nil && back.Verdict == Bad && back.Undone != 0 {
+		if back, err = call(ctx, c, OpAwait, Rollout{Version: back.Undone}); err == nil {
+			back, err = c.awaitUndoing(ctx, back, progress)
+		}
+	}
 	bad := fmt.Errorf("version %d was %w: %s", r.Version, ErrBad, r.Evidence)
 	if back.KeepsSettings() && (err != nil || back.Verdict == Doubtful) {
 		bad = fmt.Errorf("%w\nif its settings are the cause, run `placewell rollback %d --with-settings`", bad, back.Restores)

@@ -92,6 +92,8 @@ type SecretsChange struct {
 	Set    map[string]string
 	Delete string
 	By     string
+	// AllowBreaking consents to an index being filled again.
+	AllowBreaking bool `cbor:",omitempty"`
 }
 
 // Check returns an error if a name or a value cannot be stored. It quotes no value.
@@ -136,13 +138,24 @@ func (c *Client) Resolve(ctx context.Context, file []byte) ([]byte, error) {
 }
 
 // ChangeSecrets makes a change, and follows any rollout that it needs as Deploy does.
+// If a rollback overtakes that, it follows the rollback, which has the new values too.
 func (c *Client) ChangeSecrets(ctx context.Context, change SecretsChange, progress func(Rollout)) (Rollout, error) {
 	change.ID = cmp.Or(change.ID, rand.Text())
 	r, err := callUpgraded(ctx, c, "a secret", OpChangeSecrets, change)
 	if err != nil || r.Version == 0 {
 		return r, err
 	}
-	return c.await(ctx, r, progress)
+	for {
+		if r, err = c.await(ctx, r, progress); !errors.Is(err, ErrDropped) {
+			return r, err
+		}
+		history, unknown := c.History(ctx)
+		i := slices.IndexFunc(history, func(later Rollout) bool { return later.Rollback && later.Version > r.Version })
+		if i < 0 {
+			return r, cmp.Or(err, unknown)
+		}
+		r = history[i]
+	}
 }
 
 // Secrets lists the secrets in the order of their names.

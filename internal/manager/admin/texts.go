@@ -58,6 +58,24 @@ func KeepTexts(serving, earlier *control.Release) (text []byte, mixed bool) {
 	return text, slices.ContainsFunc(differing(text, serving.Config, listedBy(serving, earlier)), shared)
 }
 
+// FitsInstead reports whether an earlier binary could take the serving settings in place of its own, and names those that differ.
+// It must know them all, and have none of its own that the serving binary could not be given.
+func FitsInstead(serving, earlier *control.Release) (names []string, fits bool) {
+	listed := listedBy(serving, earlier)
+	knowsAll := func(k known, file []byte) bool {
+		whole := flatten(file, listed...)
+		for name, setting := range flatten(file, listed...) {
+			if k.setting(name).trim(setting.(given).value); k.setting(name) == nil || !reflect.DeepEqual(setting, whole[name]) {
+				return false
+			}
+		}
+		return true
+	}
+	names = differing(serving.Config, earlier.Config, listed)
+	slices.Sort(names)
+	return names, knowsAll(knownTo(earlier), serving.Config) && knowsAll(knownTo(serving), earlier.Config)
+}
+
 // MayRevive is the refusal of a rollback to a version, which would bring back the texts of some settings.
 func MayRevive(names []string, target control.Version) error {
 	return fmt.Errorf("the earlier value of %.500s may be a key that you have revoked; if it is not, run `placewell rollback %d --with-settings`",

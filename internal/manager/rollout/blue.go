@@ -55,8 +55,11 @@ func (s *State) leaving() []Running {
 	return append(slices.Clip(s.Older), s.Blue)
 }
 
-// inIncident reports whether the version that serves is a rollback.
-func (s *State) inIncident() bool { return s.rollout(s.Serving.Version).Rollback }
+// inIncident reports whether the version that serves is a rollback, or its restart for a secret.
+// A restore ends the incident, since nothing is known of the versions that it leaves behind.
+func (s *State) inIncident() bool {
+	return !s.Restored && s.lastServed(s.Serving.Version, func(r Rollout) bool { return !r.Again }).Rollback
+}
 
 // urgentWaits reports whether an urgent deploy is queued. The rollouts ahead of it then wait for no older version either.
 func (s *State) urgentWaits() bool {
@@ -65,16 +68,17 @@ func (s *State) urgentWaits() bool {
 
 // givesWay reports whether a rollout that serves ends without waiting for blue, so that the fix behind it takes its turn.
 func (s *State) givesWay(r Rollout) bool {
-	if r.Rollback {
+	if r.Rollback || r.Again && s.inIncident() {
 		return s.unfinished() > 1
 	}
 	return s.urgentWaits() && !s.Standby
 }
 
 // mayGoBack reports whether blue's processes could be kept for a rollback. Those of a build
-// that a rollback has left are not, nor are any while an older version has yet to be fenced.
+// that a rollback has left are not, nor those that a restart has, nor any while an older version has yet to be fenced.
 func (s *State) mayGoBack() bool {
-	return s.blueRuns() && s.Blue.Build.Origin != 0 && !s.inIncident() && len(s.Older) == 0 && len(s.Departed) == 0 &&
+	otherBuild := s.Blue.Build.Origin != 0 && s.Blue.Build.Origin != s.Serving.Build.Origin
+	return s.blueRuns() && otherBuild && !s.inIncident() && len(s.Older) == 0 && len(s.Departed) == 0 &&
 		s.Data.Check(s.Blue.Build.Tables, schema.Consent{Rollback: true}) == nil
 }
 

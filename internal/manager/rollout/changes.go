@@ -58,6 +58,9 @@ func (s *State) Check(request Request) (Build, error) {
 	if request.Again && build.Origin == 0 {
 		return Build{}, errors.New("no build serves")
 	}
+	if s.inherits(request) {
+		return build, s.Data.CheckRestart(s.consent(request, time.Time{}))
+	}
 	return build, s.Data.Check(build.Tables, s.consent(request, time.Time{}))
 }
 
@@ -82,7 +85,7 @@ func (s *State) Restore(highest control.Version, wall time.Time) *State {
 // Restart returns the state in which no version up to highest, nor any that s knows, may run or write. Its Floor
 // is a new number above them all. Whatever was under way is dropped, and the build that served is queued again.
 func (s *State) Restart(highest control.Version, cause string, wall time.Time) *State {
-	served := s.Serving.Build
+	again := s.withWatch(Request{Build: s.Serving.Build, Patience: DefaultPatience, AllowBreaking: true, Note: Note{Message: cause}})
 	return s.edit(0, func(s *State, _ *Rollout) {
 		for i := range s.Rollouts {
 			if r := &s.Rollouts[i]; r.Phase < Done {
@@ -96,10 +99,9 @@ func (s *State) Restart(highest control.Version, cause string, wall time.Time) *
 		s.Serving.Adopted, s.Older, s.Departed, s.Closing = 0, nil, nil, 0
 		s.Data.WentBack()
 		s.Data.ForgetSurveys()
-		if served.Origin != 0 {
+		if again.Build.Origin != 0 {
 			s.Last++
-			// The build has served, so any consent that it needed has been given.
-			again := Request{ID: restoreID(s.Last), Build: served, Patience: DefaultPatience, AllowBreaking: true, Note: Note{Message: cause}}
+			again.ID = restoreID(s.Last)
 			s.Rollouts = append(s.Rollouts, Rollout{Request: again, Version: s.Last, Phase: Queued, Requested: wall})
 		}
 	})
@@ -119,7 +121,7 @@ func (s *State) start(queued Rollout, wall time.Time) *State {
 	return s.edit(queued.Version, func(s *State, r *Rollout) {
 		build, err := s.Check(r.Request)
 		if err == nil {
-			err = s.Data.Admit(r.Version, build.Tables, s.consent(r.Request, wall))
+			err = s.admit(r, build, wall)
 		}
 		r.Build = build
 		if err != nil {
@@ -160,7 +162,7 @@ func (s *State) cut(version control.Version, warning string, wall time.Time) *St
 	return s.edit(version, func(s *State, r *Rollout) {
 		if old := s.Serving.Build; old.Origin != 0 && old.Origin != r.Build.Origin {
 			s.keep(old, r)
-		} else {
+		} else if !r.FollowsRestore() {
 			r.JudgeFor = 0 // there is nothing to go back to
 		}
 		if !s.blueRuns() {

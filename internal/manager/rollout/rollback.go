@@ -56,16 +56,13 @@ func (s *State) Before(version control.Version) control.Version {
 	return 0
 }
 
-// Undoing returns the rollback that is under way or, if none is, the one that serves, even if a restore has
-// started its build again since. It returns the zero value if there is neither.
+// Undoing returns the rollback that is under way or, if none is, the one that serves, even if its build
+// has been restarted since. It returns the zero value if there is neither.
 func (s *State) Undoing() Rollout {
-	restarted := s.Restored || s.rollout(s.Serving.Version).FollowsRestore()
+	standing := s.Standing(s.Serving.Version)
 	for _, r := range slices.Backward(s.Rollouts) {
-		serves := !r.FollowsRestore() && (r.Version == s.Serving.Version || restarted && !r.Cut.IsZero())
-		if r.Rollback && (r.Phase < Done || serves) {
+		if r.Rollback && (r.Phase < Done || r.Version == standing.Version) {
 			return r
-		} else if serves {
-			break
 		}
 	}
 	return Rollout{}
@@ -125,11 +122,11 @@ func (s *State) OpenWithin(rollback Rollout) time.Duration {
 }
 
 // DropDeploys drops every deploy that has not been cut to, for a rollback that is given again.
-// It returns s if there is none.
+// It returns s if there is none. A restart stays, since no other version would bring its secrets.
 func (s *State) DropDeploys(rollback control.Version, wall time.Time) *State {
 	next := s
 	for _, r := range s.Rollouts {
-		if r.Phase < Draining && !r.HasServed() {
+		if r.Phase < Draining && !r.Rollback && !r.Restarts() {
 			next = next.drop(r.Version, overtakenBy(rollback), wall)
 		}
 	}

@@ -92,10 +92,11 @@ type Request struct {
 	Note    Note
 }
 
-// consent takes the build that starts again after a restore, or for a secret, for a rollback, so that it removes no field.
+// consent takes the build that starts again after a restore for a rollback, since the store may hold what later builds wrote.
+// That build has served, so any consent that it needed has been given.
 func (s *State) consent(r Request, wall time.Time) schema.Consent {
-	again := s.Restored && r.Build.Origin != 0 && r.Build.Origin == s.Serving.Build.Origin
-	return schema.Consent{Breaking: r.AllowBreaking, Rollback: r.Rollback || r.Again || again, Erase: r.Erase, Revive: r.Revive, Expire: r.Expire, At: wall}
+	restores := s.Restored && s.Serving.Build.Origin != 0 && (r.Again || r.Build.Origin == s.Serving.Build.Origin)
+	return schema.Consent{Breaking: r.AllowBreaking || restores, Rollback: r.Rollback || restores, Erase: r.Erase, Revive: r.Revive, Expire: r.Expire, At: wall}
 }
 
 // IsUrgent reports whether the active rollout must not wait for room. Nothing serves before the first cut, or after a
@@ -280,9 +281,15 @@ func (s *State) edit(version control.Version, change func(*State, *Rollout)) *St
 	if next.waitingFor() != s.waitingFor() {
 		next.Waited = 0
 	}
-	for excess := len(next.Rollouts) - next.unfinished() - MaxEnded; excess > 0 && next.Rollouts[0].Phase >= Done; excess-- {
-		next.Rollouts = next.Rollouts[1:]
-	}
+	// However often the serving build restarts, its standing is not forgotten.
+	excess, standing := len(next.Rollouts)-next.unfinished()-MaxEnded, next.Standing(next.Serving.Version).Version
+	next.Rollouts = slices.DeleteFunc(next.Rollouts, func(r Rollout) bool {
+		forgotten := excess > 0 && r.Phase >= Done && r.Version != standing
+		if forgotten {
+			excess--
+		}
+		return forgotten
+	})
 	return &next
 }
 
