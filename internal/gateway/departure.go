@@ -68,10 +68,15 @@ func (q *request) contextFor(d time.Duration) context.Context {
 type disconnectNotifier struct {
 	left atomic.Bool
 	call atomic.Pointer[rpc.Stream]
+	// answered is set once the client has the whole response, which tells it to close the connection.
+	answered atomic.Bool
 }
 
 // Run implements lifetime.Runner, for the end of the client's context.
 func (d *disconnectNotifier) Run() {
+	if d.answered.Load() {
+		return
+	}
 	d.left.Store(true)
 	if call := d.call.Load(); call != nil {
 		call.Interrupt()

@@ -36,6 +36,8 @@ type stream struct {
 	headOnly bool
 	owed     int64 // of that length, or -1
 	withheld []byte
+	// unsent is what is left of a declared length, over HTTP/1 and without a key.
+	unsent int64
 
 	chunked bool
 	// unframed is the connection of a body that ends where the connection does. Until the response is
@@ -142,6 +144,8 @@ func (c *client) Head(status int, header relay.Fields) error {
 	} else if c.r.ProtoMajor == 1 && (headOnly || length >= 0) {
 		// The client may have all of it while the handler runs on, and a proxy would then queue another request behind it.
 		c.w.Header().Set("Connection", "close")
+		s.unsent = length
+		c.departure.answered.Store(headOnly && c.r.Method != http.MethodHead) // The handler of a HEAD may be that of an endless stream.
 	}
 	if !headOnly && length < 0 {
 		s.protocol = (*request)(c).streamProtocol(status)
@@ -208,6 +212,10 @@ func (c *client) Data(p []byte) error {
 		}
 	}
 	(*request)(c).holdBytes(held)
+	if s.unsent > 0 && c.r.Method != http.MethodHead {
+		s.unsent -= int64(len(p))
+		c.departure.answered.CompareAndSwap(false, s.unsent == 0)
+	}
 	switch size := int64(len(p)); {
 	case s.headOnly || size == 0:
 		return nil

@@ -92,8 +92,12 @@ func write[T string | []byte](x *Exchange, p T) (int, error) {
 	written := 0
 	for x.err == nil {
 		if bulk, isBytes := any(p[written:]).([]byte); isBytes && x.Streaming() && len(x.pending.B) == 0 && len(bulk) >= x.piece() {
-			written += x.sendBody(nil, bulk)
-			break
+			if x.written+int64(len(p)) == x.length {
+				bulk = bulk[:len(bulk)-1] // Unless the handler flushes, its client must not have the whole answer before it returns.
+			}
+			if written += x.sendBody(nil, bulk); written == len(p) || x.err != nil {
+				break
+			}
 		}
 		held := len(x.pending.B) - x.headSize
 		n := min(len(p)-written, x.holdLimit(held+len(p)-written)-held)
