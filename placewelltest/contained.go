@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/placewell/placewell/internal/agent"
 	"github.com/placewell/placewell/internal/agent/mirror"
@@ -42,7 +43,9 @@ func checkContained(ctx context.Context, config onebox.Config, box *onebox.Box, 
 	box.Gateway.Sample(onebox.Version, oneIn, func(sample gateway.Sample) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.samples = append(c.samples, sample)
+		if sample.PassedOver == "" {
+			c.samples = append(c.samples, sample)
+		}
 	})
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		box.Gateway.ServeHTTP(w, r)
@@ -59,11 +62,10 @@ func checkContained(ctx context.Context, config onebox.Config, box *onebox.Box, 
 }
 
 func (c *containedCheck) check(ctx context.Context, sample gateway.Sample) error {
-	snapshot := scratch.NewSnapshot(scratch.ReadOnly(c.spare.Store), sample.Undo, sample.Failed)
-	differed, err := c.round(ctx, sample, snapshot)
+	differed, err := c.round(ctx, sample)
 	for round := 1; round < checkRounds && len(differed) > 0 && err == nil; round++ {
 		var again []string
-		again, err = c.round(ctx, sample, snapshot)
+		again, err = c.round(ctx, sample)
 		differed = slices.DeleteFunc(differed, func(name string) bool { return !slices.Contains(again, name) })
 	}
 	if err == nil && len(differed) > 0 {
@@ -72,19 +74,20 @@ func (c *containedCheck) check(ctx context.Context, sample gateway.Sample) error
 	return err
 }
 
-func (c *containedCheck) round(ctx context.Context, sample gateway.Sample, from *scratch.Snapshot) (differed []string, _ error) {
-	var targets [3]mirror.Target
-	for i := range targets {
+func (c *containedCheck) round(ctx context.Context, sample gateway.Sample) (differed []string, _ error) {
+	trial := mirror.Trial{Source: scratch.ReadOnly(c.spare.Store)}
+	for i := range trial.Targets {
 		box, err := onebox.Start(ctx, c.spare, onebox.Together(len(c.spare.Program.Modules)))
 		if err != nil {
 			return nil, err
 		}
 		defer box.Close()
-		targets[i] = mirror.Target{Copier: box.Gateway, Version: onebox.Version}
+		trial.Targets[i] = mirror.Target{Copier: box.Gateway, Version: onebox.Version}
 	}
-	if targets[1].Once(ctx, sample, from) == agent.KeptContext {
+	sample.Arrived = time.Now() // These modules serve nobody, so no value is too old for them.
+	if trial.Once(ctx, sample) == agent.KeptContext {
 		return nil, errors.New(string(agent.KeptContext))
 	}
-	round, _ := mirror.Run(ctx, sample, from, targets, nil) // A copy that is stopped shows nothing, as in a deploy.
-	return round.Differed, nil
+	round, _ := trial.Run(ctx, sample) // A copy that is stopped shows nothing, as in a deploy.
+	return round.Differed(), nil
 }

@@ -83,6 +83,9 @@ func (a *Agent) serveHTTP(ctx context.Context, x *relay.Exchange, undo *scratch.
 	result = w.result(end)
 	if transaction != nil {
 		result = w.decide(ctx, result, &end)
+		if undo != nil && !w.isSuccess() {
+			undo.Decide(transaction.ID(), false)
+		}
 	}
 	w.stopTiming()
 	w.recordRequest(result, end)

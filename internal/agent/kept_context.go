@@ -18,6 +18,7 @@ import (
 //     holds for any goroutine at any time, so it also covers a timer, and a worker that is handed a copy's work.
 //   - A goroutine that descends from a copy is marked for life, and may not write or call with a real context. One that the copy has
 //     started may have joined a pool of workers, so it may use that of a request or task which is still running.
+//     Once any goroutine of a copy has been refused, none may.
 
 // readOnlyKey is the metadata that names the Contained module whose open function or Background began the work.
 const readOnlyKey = "\x00placewell-read-only"
@@ -50,6 +51,8 @@ type copyMark struct {
 	handler goroutine.ID
 	// store is nil once the copy has ended.
 	store atomic.Pointer[scratch.Client]
+	// refused is set once one of its goroutines has tried to use a context that a module has kept.
+	refused atomic.Bool
 }
 
 // refuseCopy returns an error if the calling goroutine descends from a copy, and so may not use ctx, which belongs to r.
@@ -63,10 +66,12 @@ func (r *request) refuseCopy(ctx context.Context) error {
 		return nil
 	}
 	f, store := frameOf(ctx), (*mark).store.Load()
-	if mayBePooled := store == nil || !(*mark).handler.IsCurrent(); f.scope.agent.scratch() != nil || running && mayBePooled {
+	mayBePooled := (store == nil || !(*mark).handler.IsCurrent()) && !(*mark).refused.Load()
+	if f.scope.agent.scratch() != nil || running && mayBePooled {
 		return nil
 	}
 	if store != nil {
+		(*mark).refused.Store(true)
 		store.Stop(ctx, KeptContext)
 		return errKeptContext
 	}
@@ -74,6 +79,7 @@ func (r *request) refuseCopy(ctx context.Context) error {
 		return errKeptContext
 	}
 	// It may be a worker that real requests need, or try again for ever. Only a restart ends it.
+	(*mark).refused.Store(true)
 	(*mark).process.leftByCopy.CompareAndSwap(nil, &control.Sickness{
 		Kind: control.LeftByCopy, Module: f.at.Node.Module,
 		Cause: "a goroutine that a copy of a request left behind uses a context that its module has kept, so a declaration of Contained is false",

@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"github.com/placewell/placewell/internal/base/field"
 	"github.com/placewell/placewell/internal/base/outcome"
@@ -58,14 +59,19 @@ func (a *Agent) serveRequest(ctx context.Context, request, reply []byte, undo *s
 
 // callSampled is conn.Call for a part of a request that is to be copied.
 func callSampled(ctx context.Context, conn rpc.Coalescing, request, reply []byte, undo *scratch.Undo) ([]byte, error) {
+	began := undo.Len()
 	reply, err := conn.Call(ctx, opSampledCall, request, reply)
 	if err != nil {
+		if !errors.Is(err, outcome.ErrRefused) {
+			undo.Lose()
+		}
 		return nil, err
 	}
 	reply, notes, ok := field.CutSuffix(reply)
 	if !ok {
+		undo.Lose()
 		return nil, outcome.Unknown("the reply was cut short")
 	}
-	undo.Merge(notes)
+	undo.Merge(notes, began)
 	return reply, nil
 }

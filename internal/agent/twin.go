@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/placewell/placewell/internal/agent/decl"
 	"github.com/placewell/placewell/internal/agent/goroutine"
@@ -21,7 +22,7 @@ import (
 // twin, which is another Agent that lasts for that one call. The twin shares the open modules and the router, and nothing else:
 //
 //   - Its only store is a scratch.Client. So it cannot write, send a task, take a lock or reach the ledger.
-//   - It binds only the methods of Contained modules.
+//   - It binds only the methods of modules that are Contained, and that the other version does not bar.
 //   - Its call graph, signals, notices and times are never reported. It has no tracer, and keeps no failures.
 //   - The state of its version is its own, so it proves no cut.
 //   - Its lease ends with the call, and so does the work of any goroutine that it leaves behind.
@@ -45,7 +46,7 @@ func (a *Agent) newTwin(store *scratch.Client) (_ *Agent, end func()) {
 	for i := range methods {
 		m := &a.methods[i]
 		methods[i] = method{binding: m.binding, name: m.name, index: i, module: m.module}
-		if program.Modules[m.module].Contained {
+		if a.whyBarred(store, m.module) == "" {
 			byID[m.binding.Contract().ID] = &methods[i]
 		}
 	}
@@ -84,7 +85,14 @@ func (a *Agent) serveCopy(ctx context.Context, op uint16, request, reply []byte)
 	case !a.lease.valid():
 		return nil, errNoLease
 	}
-	store := scratch.NewClient(stream)
+	store, request, err := scratch.NewClient(stream, request)
+	if err != nil {
+		return nil, outcome.Refused("%w", err)
+	}
+	if a.leftByCopy.Load() != nil { // Another copy would leave one more goroutine.
+		store.Stop(ctx, KeptContext)
+		return nil, scratch.ErrStopped
+	}
 	twin, end := a.newTwin(store)
 	defer end()
 	defer goroutine.CurrentLabels().Restore()
@@ -128,14 +136,25 @@ func (a *Agent) admitCopy(ctx context.Context, version uint64, module int) error
 	switch {
 	case version != a.config.Version:
 		return outcome.Refused("this process does not run copies for version %d", version)
-	case !a.config.Program.Modules[module].Contained:
+	case a.whyBarred(a.scratch(), module) != "":
 		return a.stopAt(ctx, module)
 	}
 	return nil
 }
 
+// whyBarred returns "" for a module in which a copy may run.
+func (a *Agent) whyBarred(store *scratch.Client, module int) scratch.Cause {
+	switch name := a.moduleName(module); {
+	case !a.config.Program.Modules[module].Contained:
+		return scratch.Cause("module " + name + " is not Contained")
+	case slices.Contains(store.Barred(), name):
+		return scratch.Cause("module " + name + " is not Contained in both versions")
+	}
+	return ""
+}
+
 func (a *Agent) stopAt(ctx context.Context, module int) error {
-	a.scratch().Stop(ctx, scratch.Cause("module "+a.moduleName(module)+" is not Contained"))
+	a.scratch().Stop(ctx, a.whyBarred(a.scratch(), module))
 	return scratch.ErrStopped
 }
 

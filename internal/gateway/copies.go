@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"net/http"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/outcome"
@@ -24,15 +23,22 @@ const maxSampledBody = 256 << 10
 // ErrNoRoute is the error of a copy for which its version has no route.
 var ErrNoRoute = errors.New("the version has no route for the request")
 
+// ErrTimedOut is the error of a copy that has had all the time that its route allows.
+var ErrTimedOut = errors.New("the copy has outlasted its route's timeout")
+
 // A Sample is a real request that has been answered.
 type Sample struct {
 	// Route is its index in the version that served it.
 	Route int
 	// Request is for relay.ParseRequest, and Undo for scratch.NewSnapshot.
 	Request, Undo []byte
-	// Failed says that it was not done, or had a status of 400 or more.
-	Failed bool
-	Took   time.Duration
+	// Done is set if its handler's answer stood, which had the Status.
+	Done    bool
+	Status  int
+	Arrived time.Time
+	Took    time.Duration
+	// PassedOver is set, with only Route, for a request that was drawn and cannot be copied.
+	PassedOver scratch.Cause
 }
 
 type sampling struct {
@@ -58,20 +64,36 @@ func (q *request) drawSample() bool {
 		return false
 	}
 	oneIn := s.oneIn[q.match.entry.index]
-	return oneIn > 0 && rand.Uint32N(oneIn) == 0 && !q.bodyStreamed && q.spooled == nil && len(q.bodyRead()) <= maxSampledBody
+	switch {
+	case oneIn == 0 || rand.Uint32N(oneIn) != 0:
+	case q.r.ContentLength > maxSampledBody || q.spooled != nil || len(q.bodyRead()) > maxSampledBody:
+		s.keep(Sample{Route: q.match.entry.index, PassedOver: "its body is too large to copy"})
+	case q.bodyStreamed:
+		s.keep(Sample{Route: q.match.entry.index, PassedOver: "its body is streamed to the handler, as a gRPC call's is"})
+	default:
+		return true
+	}
+	return false
 }
 
 // keepSample is for a request that drawSample has chosen, and whose process has replied.
 func (q *request) keepSample() {
 	s := q.gateway.sampling.Load()
-	if s == nil || s.version != q.version.number || q.stream != nil {
+	if s == nil || s.version != q.version.number {
 		return
 	}
-	sent := relay.Request{HTTP: q.r, Header: q.header, Local: q.local, Body: q.bodyRead()}
-	s.keep(Sample{
-		Route: q.match.entry.index, Request: sent.Append(make([]byte, 0, len(sent.Body)+512)), Undo: bytes.Clone(q.reply.Undo),
-		Failed: q.reply.Outcome != relay.Done || q.reply.Status >= http.StatusBadRequest, Took: time.Since(q.arrived),
-	})
+	sample := Sample{Route: q.match.entry.index}
+	switch {
+	case q.stream != nil:
+		sample.PassedOver = "its answer is streamed"
+	case q.outcome != done && q.outcome != failed, q.outcome == failed && q.reply.Outcome == relay.Done: // Nobody knows what it has written.
+		sample.PassedOver = scratch.Fault
+	default:
+		sent := relay.Request{HTTP: q.r, Header: q.header, Local: q.local, Body: q.bodyRead()}
+		sample.Request, sample.Undo = sent.Append(make([]byte, 0, len(sent.Body)+512)), bytes.Clone(q.reply.Undo)
+		sample.Done, sample.Status, sample.Arrived, sample.Took = q.outcome == done, q.reply.Status, q.arrived, time.Since(q.arrived)
+	}
+	s.keep(sample)
 }
 
 // Copy runs a copy of a sample in a version, whether or not that serves. The copy has the given request ID, and host as its only store.
@@ -92,7 +114,8 @@ func (g *Gateway) Copy(ctx context.Context, sample Sample, number control.Versio
 		return relay.Answer{}, ErrNoRoute
 	}
 	copied.Version, copied.Route, copied.Wildcards, copied.ID = number, m.entry.index, m.entry.wildcards, id
-	ctx, cancel := context.WithTimeout(ctx, m.entry.Timeout)
+	deadline := time.Now().Add(m.entry.Timeout)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	encoded := copied.Append(nil)
 	var reply []byte
@@ -100,10 +123,16 @@ func (g *Gateway) Copy(ctx context.Context, sample Sample, number control.Versio
 		reply, err = scratch.Call(ctx, conn, relay.CopyOp, encoded, nil, host)
 		return err
 	})
-	if err != nil {
-		return relay.Answer{}, err
+	var answer relay.Answer
+	if err == nil {
+		answer, err = relay.DecodeAnswer(reply)
 	}
-	return relay.DecodeAnswer(reply)
+	// The process may be the first to notice the deadline, and its clock may run a little ahead.
+	gaveUp := err != nil && !errors.Is(err, outcome.ErrRefused) || err == nil && answer.Outcome != relay.Done
+	if gaveUp && time.Until(deadline) <= m.entry.Timeout/100 {
+		return relay.Answer{}, ErrTimedOut
+	}
+	return answer, err
 }
 
 // Queueing reports whether requests are waiting for their turn.

@@ -34,8 +34,8 @@ func (c *rolloutRunner) tryOnCopies(state *rollout.State, next *placer, nodes []
 		return nil
 	}
 	placement := next.placement.Load()
-	known := mirroring.Facts{Runnable: placement != nil && placement.Ready && !facts.Overloaded, Ready: facts.Ready, Crash: crashOf(active.Version, nodes)}
-	known.Busy = busyShare(nodes)
+	known := mirroring.Facts{Runnable: placement != nil && placement.Ready, Ready: facts.Ready, Overloaded: facts.Overloaded, Crash: crashOf(active.Version, nodes)}
+	describeMachines(&known, nodes)
 	if time.Since(c.began) > reportsForRates*reportEvery(len(nodes)) {
 		known.PerSecond = []float64{}
 		for _, route := range c.traffic.Routes(time.Now(), &old.Program) {
@@ -63,15 +63,18 @@ func (c *rolloutRunner) tryOnCopies(state *rollout.State, next *placer, nodes []
 	return verdict.Orders
 }
 
-// busyShare returns the mean share of their cores that the machines use.
-func busyShare(nodes []fleet.Node) float64 {
+// describeMachines fills in how busy they are, and how long silent.
+func describeMachines(facts *mirroring.Facts, nodes []fleet.Node) {
 	var busy, up float64
 	for _, n := range nodes {
-		if n.Up {
-			busy, up = busy+n.CPU, up+1
+		if facts.Unheard = append(facts.Unheard, n.Unheard); !n.Up {
+			continue
+		}
+		if busy, up = busy+n.CPU, up+1; n.CPU >= facts.Busiest {
+			facts.Busiest, facts.Cores = n.CPU, n.Machine.Cores
 		}
 	}
-	return busy / max(up, 1)
+	facts.Busy = busy / max(up, 1)
 }
 
 // crashOf describes an exit of one of a version's processes, or returns "".

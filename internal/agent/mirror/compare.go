@@ -11,14 +11,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/store/queue"
 	"github.com/placewell/placewell/internal/store/scratch"
 	"github.com/placewell/placewell/internal/transport/relay"
 )
@@ -45,27 +42,32 @@ type fields map[string]uint64
 
 // add is given a value with its place, which tells it from the others of its name.
 func (f fields) add(name, place string, value any) {
-	f[name] += xxhash.Sum64String(fmt.Sprintf("%q %T %v", place, value, value))
+	f[name] += xxhash.Sum64String(fmt.Sprintf("%q %T %#v", place, value, value))
 }
 
-// addTree adds the leaves of a decoded value. The names of its members begin with prefix.
-func (f fields) addTree(name, prefix, place string, value any, depth int) {
+// member returns the name of a field's member, or false if that would be too long.
+func member(name, separator, key string) (_ string, fits bool) {
+	return name + control.Within + separator + strings.ReplaceAll(key, control.Within, "?"), len(name)+len(key) < maxName
+}
+
+// addJSON adds the leaves of a decoded answer. The separator comes before the names of its members.
+func (f fields) addJSON(name, separator, place string, value any, depth int) {
 	switch v := value.(type) {
 	case []any:
 		if depth < maxDepth {
 			f.add(name, place, len(v))
 			for i, item := range v {
-				f.addTree(name, prefix, place+" "+strconv.Itoa(i), item, depth+1)
+				f.addJSON(name, separator, place+" "+strconv.Itoa(i), item, depth+1)
 			}
 			return
 		}
 	case map[string]any:
 		if depth < maxDepth {
-			for key, member := range v {
-				if len(prefix)+len(key) > maxName {
-					f.add(name, place+" "+key, member)
+			for key, part := range v {
+				if inner, fits := member(name, separator, key); fits {
+					f.addJSON(inner, ".", place, part, depth+1)
 				} else {
-					f.addTree(prefix+key, prefix+key+".", place, member, depth+1)
+					f.add(name, place+" "+key, part)
 				}
 			}
 			return
@@ -74,21 +76,51 @@ func (f fields) addTree(name, prefix, place string, value any, depth int) {
 	f.add(name, place, value)
 }
 
-func (f fields) addAnswer(answer *relay.Answer) {
+// addAnswers leaves out all the bodies, and says why, if one is too long.
+func addAnswers(all [3]fields, results [3]result, expects func(string) bool) scratch.Cause {
+	var bodies [3][]byte
+	for i := range results {
+		if answer := &results[i].answer; answer.Outcome == relay.Done {
+			bodies[i] = all[i].addHeader(answer)
+		}
+	}
+	switch {
+	case expects("answer"):
+		return ""
+	case slices.ContainsFunc(bodies[:], func(body []byte) bool { return len(body) > maxUnzipped }):
+		return "its answer holds over 1 MiB"
+	}
+	for i := range results {
+		if results[i].answer.Outcome == relay.Done {
+			all[i].addBody(bodies[i])
+		}
+	}
+	return ""
+}
+
+// addHeader returns the body, unzipped to just beyond maxUnzipped at most.
+func (f fields) addHeader(answer *relay.Answer) (body []byte) {
 	header := http.Header(maps.Collect(answer.Header.All))
-	maps.Copy(header, answer.Trailer)
+	for name, values := range answer.Trailer {
+		header[name] = slices.Concat(header[name], values)
+	}
 	for name, values := range header {
 		// These follow from the body, or say nothing of the version.
 		if name = http.CanonicalHeaderKey(name); name != "Content-Length" && name != "Etag" && name != "Date" && !strings.HasPrefix(name, "Placewell-") {
 			f.add("header:"+strings.ToValidUTF8(name[:min(len(name), maxName)], "?"), "", values)
 		}
 	}
-	body := answer.Body
 	if header.Get("Content-Encoding") == "gzip" {
-		if zipped, err := gzip.NewReader(bytes.NewReader(body)); err == nil {
-			body, _ = io.ReadAll(io.LimitReader(zipped, maxUnzipped)) // What could be read is compared.
+		if zipped, err := gzip.NewReader(bytes.NewReader(answer.Body)); err == nil {
+			if body, err := io.ReadAll(io.LimitReader(zipped, maxUnzipped+1)); err == nil {
+				return body
+			}
 		}
 	}
+	return answer.Body
+}
+
+func (f fields) addBody(body []byte) {
 	var value any = string(body)
 	if json.Valid(body) {
 		decoder := json.NewDecoder(bytes.NewReader(body))
@@ -98,145 +130,57 @@ func (f fields) addAnswer(answer *relay.Answer) {
 	if _, isObject := value.(map[string]any); isObject {
 		f.add("answer", "", nil)
 	}
-	f.addTree("answer", "answer:", "", value, 0)
-}
-
-// effects is what is known of the changes of a round's three copies together.
-type effects struct {
-	// copies counts those that changed each key. A key that only one did is taken to be random, and its name is not compared.
-	copies map[kv.Key]int
-	// schemas has the number in which each space was written, and mixed is set for one with several. Its fields do not correspond.
-	schemas map[string]any
-	mixed   map[string]bool
-}
-
-func effectsOf(results [3]result) effects {
-	e := effects{map[kv.Key]int{}, map[string]any{}, map[string]bool{}}
-	for _, r := range results {
-		for _, c := range r.changes {
-			e.copies[c.Key]++
-			commands := commandsIn(c)
-			if commands == nil {
-				e.noteSchema(c.Key.Space, c.Value)
-			}
-			for _, command := range commands {
-				e.noteSchema(c.Key.Space, command.Value)
-			}
-		}
-	}
-	return e
-}
-
-func (e effects) noteSchema(space string, value []byte) {
-	if forms, err := table.Inspect(value, nil); err == nil {
-		schema, known := e.schemas[space]
-		e.schemas[space], e.mixed[space] = forms[0].Schema, e.mixed[space] || known && schema != forms[0].Schema
-	}
-}
-
-// commandsIn returns the sends and cancellations for one key of a task, if c is those.
-func commandsIn(c scratch.Change) []kv.LineCommand {
-	if _, commanded := c.Key.CommandedLine(); !commanded {
-		return nil
-	}
-	commands, _ := kv.ParseLineCommands(c.Value) // The copy's store has validated them.
-	return commands
-}
-
-// fieldsOf gives a field that says what changed to every space that any of the copies changed, so that none counts as added.
-func (e effects) fieldsOf(r *result) fields {
-	f := fields{}
-	if r.answer.Outcome == relay.Done {
-		f.addAnswer(&r.answer)
-	}
-	for key := range e.copies {
-		f[nameOf(key)] += 0
-		if line, commanded := key.CommandedLine(); commanded {
-			f[cancelField(line.Space)] += 0
-		}
-	}
-	for _, c := range r.changes {
-		e.addChange(f, c)
-	}
-	return f
-}
-
-func nameOf(key kv.Key) string {
-	if kind, isTask := queue.KindOf(key.Space); isTask {
-		return "send:" + kind
-	}
-	if counter, isCounter := strings.CutPrefix(key.Space, kv.CounterPrefix); isCounter {
-		return "counter:" + counter
-	}
-	return "write:" + key.Space
-}
-
-func cancelField(space string) string {
-	return "cancel:" + strings.TrimPrefix(space, queue.SpacePrefix)
-}
-
-func (e effects) addChange(f fields, c scratch.Change) {
-	place := ""
-	if e.copies[c.Key] > 1 {
-		place = c.Key.Name
-	}
-	commands, sent := commandsIn(c), 0
-	if commands == nil {
-		e.addRecord(f, place, c)
-	}
-	for _, command := range commands {
-		if command.Cancels() {
-			f.add(cancelField(c.Key.Space), place, sent)
-			continue
-		}
-		e.addRecord(f, place+" "+strconv.Itoa(sent), scratch.Change{Key: kv.Pin(c.Key.Space, 0, command.Name), Value: command.Value})
-		sent++
-	}
-}
-
-func (e effects) addRecord(f fields, place string, c scratch.Change) {
-	name := nameOf(c.Key)
-	if kind, isTask := queue.KindOf(c.Key.Space); isTask {
-		if task, err := queue.Parse(c.Key, kv.Record{}); err == nil {
-			f.add("delay:"+kind, "", task.Time.Time().Sub(task.Sent.Time()).Round(time.Second))
-		}
-	}
-	f.add(name, place, [...]any{c.Added, c.Value == nil})
-	if forms, err := table.Inspect(c.Value, nil); err == nil && !e.mixed[c.Key.Space] {
-		f.addTree(name+".value", name+".", place, forms[0].Value, 0)
-	}
+	f.addJSON("answer", ":", "", value, 0)
 }
 
 // compare fills in the fields of a Round.
-func compare(results [3]result, expected []string) (round Round) {
-	var all [3]fields
-	if results[0].status != results[1].status || results[1].status != results[2].status {
-		// Everything else then follows from that.
+func (t *Trial) compare(results [3]result) (round Round) {
+	expects := func(name string) bool {
+		return slices.ContainsFunc(t.Expected, func(e string) bool { return control.CoversField(e, name) })
+	}
+	all, e := [3]fields{{}, {}, {}}, effectsOf(results, t.Stored)
+	for i := range all {
+		all[i].add(control.StatusField, "", results[i].status)
+	}
+	switch {
+	case results[1].status == statusNoRoute:
+		round.partly = "the new version has no such route"
+	case !expects(control.StatusField) && (results[0].class() != results[1].class() || results[1].class() != results[2].class()):
+		// All else follows from that, and the status decides.
+	default:
+		round.partly = addAnswers(all, results, expects)
 		for i := range all {
-			all[i] = fields{}
-			all[i].add(control.StatusField, "", results[i].status)
+			e.addTo(all[i], results[i].changes)
 		}
-	} else {
-		e := effectsOf(results)
-		for i := range all {
-			all[i] = e.fieldsOf(&results[i])
+		for space, mixed := range e.mixed {
+			if mixed && !expects(nameOf(kv.Key{Space: space})) {
+				round.partly = "the two versions write its records with different schema numbers"
+			}
 		}
 	}
 	names := maps.Clone(all[0])
 	maps.Copy(names, all[1])
+	maps.Copy(names, all[2])
 	for _, name := range slices.Sorted(maps.Keys(names)) {
+		// only reports whether the copy at i is the odd one. What is stored or sent has a schema, which alone says what is new there.
+		only := func(i int) bool {
+			return alone(name, all[i], all[(i+1)%3], all[(i+2)%3]) || e.hasAlone(name, all[i], all[(i+1)%3], all[(i+2)%3])
+		}
 		_, inFirst := all[0][name]
 		_, inLast := all[2][name]
 		switch {
-		case slices.ContainsFunc(expected, func(e string) bool { return control.CoversField(e, name) }):
-		case !inFirst && !inLast:
+		case expects(name):
+		case only(1):
+			round.differed = append(round.differed, name)
+		case !inFirst && !inLast && !e.isStored(name):
 			round.added = append(round.added, name)
-		case alone(name, all[1], all[0], all[2]):
-			round.Differed = append(round.Differed, name)
-		case alone(name, all[0], all[1], all[2]) || alone(name, all[2], all[0], all[1]):
+		case only(0) || only(2):
 			round.noise = append(round.noise, name)
+		case inFirst && inLast && all[0][name] != all[2][name]:
+			round.varied = append(round.varied, name)
 		}
 	}
+	round.added = append(round.added, slices.DeleteFunc(slices.Sorted(maps.Keys(e.added)), expects)...)
 	return round
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/cluster/schema"
+	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/scratch"
 	"github.com/placewell/placewell/state"
 )
@@ -200,11 +201,15 @@ func (s *shop) setPolicy(use schema.Use) {
 
 func TestACopyEndsNoIndexAndPrunesNoEntry(t *testing.T) {
 	b := serving(func(_ *desk, ctx context.Context) (any, error) {
-		page, _, err := byCustomer.List(ctx, "ada", "", 5) // A copy finds the entry of the real request, and not its record.
-		return len(page), errors.Join(err, orders.Put(ctx, "a", order{Customer: "ada"}))
+		page, _, err := byCustomer.List(ctx, "ada", "", 5)
+		return len(page), err
 	})
 	s := openShop(t, layouts["together"], b, b)
-	s.wantDiffering(s.request("/other", http.StatusOK))
+	sample := s.request("/other", http.StatusOK)
+	must.Pass(t, orders.Put(s.ctx, "a", order{Customer: "ada"}))
+	_, _, err := s.store.Swap(t.Context(), kv.Write{Key: kv.Key{Space: "orders", Name: "a"}, Always: true, Delete: true}) // Its entry stays.
+	must.Pass(t, err)
+	s.wantDiffering(sample)
 	s.setPolicy(schema.Use{Ends: []schema.IndexEpoch{{Index: "gone", Stamp: 1}}})
 	s.wantDiffering(s.request("/atomic/7", http.StatusCreated))
 }

@@ -156,6 +156,40 @@ func TestAGoroutineThatACopyLeavesBehindNeverGetsThrough(t *testing.T) {
 	}
 }
 
+func TestAGoroutineThatHasBeenRefusedStaysRefusedAndEndsTheCopies(t *testing.T) {
+	var kept context.Context
+	var lends atomic.Bool
+	contexts, results := make(chan context.Context), make(chan error)
+	defer close(contexts)
+	retry := sync.OnceFunc(func() {
+		go func() {
+			for ctx := range contexts {
+				results <- receipts.Put(ctx, "r", order{})
+			}
+		}()
+	})
+	b := serving(func(d *desk, ctx context.Context) (any, error) {
+		switch kept = d.opened; {
+		case isCopy(ctx):
+			retry()
+		case lends.Load():
+			if contexts <- ctx; <-results == nil {
+				t.Error("the goroutine has written with the context of a request")
+			}
+		}
+		return nil, nil
+	})
+	s := openShop(t, layouts["together"], b, answering(nil))
+	sample := s.request("/other", http.StatusOK)
+	s.wantDiffering(sample)
+	if contexts <- kept; <-results == nil {
+		t.Error("the goroutine has written with the context of open")
+	}
+	lends.Store(true)
+	s.request("/other", http.StatusOK)
+	s.wantStopped(sample, agent.KeptContext)
+}
+
 // A timer's goroutine descends from none, and is like a worker that the module has started for itself.
 func TestACopyCannotHandItsWritesToTheContextOfOpenOrBackground(t *testing.T) {
 	for _, whose := range []string{"open", "background"} {

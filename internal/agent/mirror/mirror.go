@@ -10,6 +10,7 @@ package mirror
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -21,17 +22,19 @@ import (
 )
 
 const (
-	// MaxAge bounds how old the data is that a copy is given, since a module may cache that.
-	MaxAge = 10 * time.Second
+	// maxWait bounds how long a sample is kept.
+	maxWait = 10 * time.Second
 	// The limits on the samples that are kept, for each route and for all.
 	maxKept      = 400
 	maxKeptBytes = 16 << 20
 	// maxRunning bounds the samples whose copies are under way.
 	maxRunning = 256
+	// No more samples of a route start while maxOverdue of its copies are overdue.
+	maxOverdue = 10
+	// idleCheck is how often it looks for a sample that may start, while none may.
+	idleCheck = 100 * time.Millisecond
 	// The copies of a request that took slowRequest start before others, so that they do not end long after them.
 	slowRequest = 250 * time.Millisecond
-	// maxNames bounds the fields, and the causes, that are tallied for a route.
-	maxNames = 32
 )
 
 // Gateway is the part of a gateway.Gateway that a Mirror uses.
@@ -72,11 +75,13 @@ type routeWatch struct {
 	tally control.RouteTally
 	// kept has the oldest first.
 	kept []keptSample
+	// paidUntil is when the CPU that its copies may use will have covered those that have begun.
+	paidUntil time.Time
 }
 
 type keptSample struct {
 	gateway.Sample
-	at time.Time
+	until time.Time
 }
 
 func (s keptSample) size() int { return len(s.Request) + len(s.Undo) }
@@ -85,7 +90,7 @@ func (s keptSample) size() int { return len(s.Request) + len(s.Undo) }
 func (m *Mirror) Follow(version control.Version, orders *control.Mirror) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if w := m.watch; w != nil && (orders == nil || version != w.version || orders.Serving != w.orders.Serving || len(orders.OneIn) != len(w.routes)) {
+	if w := m.watch; w != nil && (orders == nil || version != w.version || orders.Serving != w.orders.Serving || len(orders.Routes) != len(w.routes)) {
 		m.Gateway.Sample(0, nil, nil)
 		w.end()
 		m.watch = nil
@@ -95,11 +100,15 @@ func (m *Mirror) Follow(version control.Version, orders *control.Mirror) {
 	}
 	if m.watch == nil {
 		ctx, end := context.WithCancel(context.Background())
-		m.watch = &watch{Mirror: m, version: version, began: time.Now(), end: end, routes: make([]routeWatch, len(orders.OneIn))}
+		m.watch = &watch{Mirror: m, version: version, began: time.Now(), end: end, routes: make([]routeWatch, len(orders.Routes))}
 		go m.watch.run(ctx)
 	}
 	m.watch.orders = orders
-	m.Gateway.Sample(orders.Serving, orders.OneIn, m.watch.keep)
+	var oneIn []uint32
+	for _, route := range orders.Routes {
+		oneIn = append(oneIn, route.OneIn)
+	}
+	m.Gateway.Sample(orders.Serving, oneIn, m.watch.keep)
 	m.watch.news.Ring()
 }
 
@@ -117,6 +126,7 @@ func (m *Mirror) Tally() (_ control.MirrorTally, ordered bool) {
 		w.prune(i, maxKept)
 		tally := r.tally
 		tally.Waiting, tally.Stopped, tally.Fields = len(r.kept)+tally.Running, maps.Clone(tally.Stopped), maps.Clone(tally.Fields)
+		tally.Partly, tally.PassedOver = maps.Clone(tally.Partly), maps.Clone(tally.PassedOver)
 		whole.Routes = append(whole.Routes, tally)
 	}
 	return whole, true
@@ -125,8 +135,16 @@ func (m *Mirror) Tally() (_ control.MirrorTally, ordered bool) {
 func (w *watch) keep(sample gateway.Sample) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	r, kept := &w.routes[sample.Route], keptSample{sample, time.Now()}
-	r.tally.Requests += int(w.orders.OneIn[sample.Route])
+	r, wait := &w.routes[sample.Route], maxWait
+	if sample.PassedOver != "" {
+		countCause(&r.tally.PassedOver, sample.PassedOver)
+		return
+	}
+	if len(sample.Undo) > 0 { // The request and its three copies should end before what it replaced is too old.
+		wait = max(scratch.MaxAge-4*sample.Took-time.Second, time.Second)
+	}
+	kept := keptSample{sample, time.Now().Add(wait)}
+	r.tally.Requests += int(w.orders.Routes[sample.Route].OneIn)
 	if w.prune(sample.Route, maxKept-1); w.keptBytes+kept.size() <= maxKeptBytes {
 		r.kept, w.keptBytes = append(r.kept, kept), w.keptBytes+kept.size()
 	}
@@ -138,7 +156,7 @@ func (w *watch) keep(sample gateway.Sample) {
 // prune forgets a route's samples that are too old or not wanted, and all but the latest few. The caller holds mu.
 func (w *watch) prune(route, few int) {
 	r := &w.routes[route]
-	for len(r.kept) > 0 && (len(r.kept) > few || w.orders.OneIn[route] == 0 || time.Since(r.kept[0].at) > MaxAge) {
+	for len(r.kept) > 0 && (len(r.kept) > few || w.orders.Routes[route].OneIn == 0 || time.Now().After(r.kept[0].until)) {
 		w.keptBytes -= r.kept[0].size()
 		r.kept[0], r.kept = keptSample{}, r.kept[1:]
 	}
@@ -149,7 +167,7 @@ func (w *watch) run(ctx context.Context) {
 		news := w.news.Next()
 		gap := w.startOne(ctx)
 		if gap == 0 {
-			sleep.AtMost(ctx, 100*time.Millisecond, news)
+			sleep.AtMost(ctx, idleCheck, news)
 			next = time.Now()
 			continue
 		}
@@ -181,20 +199,33 @@ func (w *watch) startOne(ctx context.Context) (gap time.Duration) {
 	r.kept, w.keptBytes = slices.Delete(r.kept, last, last+1), w.keptBytes-sample.size()
 	r.tally.Running++
 	w.running++
-	var expected []string
-	if route < len(w.orders.Expected) {
-		expected = w.orders.Expected[route]
-	}
-	go w.try(ctx, sample.Sample, Target{w.Gateway, w.orders.Serving}, expected)
+	old := Target{w.Gateway, w.orders.Serving}
+	go w.try(ctx, sample.Sample, &Trial{
+		Targets: [3]Target{old, {w.Gateway, w.version}, old}, Source: w.Source,
+		Barred: w.orders.Barred, Expected: w.orders.Routes[route].Expected, Stored: w.orders.Stored,
+		Overdue: func(change int) {
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			r.tally.Overdue += change
+		},
+	})
+	w.charge(sample.Sample)
 	return w.orders.Gap
 }
 
-// nextRoute gives the turn to the next route whose latest sample took at least so long. It returns -1 if there is none.
+// nextRoute gives the turn to the next route that may start a sample, and whose latest took at least so long. It returns -1 if there is none.
 func (w *watch) nextRoute(took time.Duration) int {
 	for i := range w.routes {
 		route := (w.turn + 1 + i) % len(w.routes)
-		w.prune(route, maxKept)
-		if kept := w.routes[route].kept; len(kept) > 0 && kept[len(kept)-1].Took >= took {
+		r := &w.routes[route]
+		if w.prune(route, maxKept); len(r.kept) == 0 || r.tally.Overdue >= maxOverdue {
+			continue
+		}
+		latest := r.kept[len(r.kept)-1].Sample
+		if r.paidUntil.IsZero() { // The gateways must not all begin at once.
+			r.paidUntil = time.Now().Add(rand.N(w.cost(latest) + 1))
+		}
+		if latest.Took >= took && time.Until(r.paidUntil) <= idleCheck {
 			w.turn = route
 			return route
 		}
@@ -202,94 +233,33 @@ func (w *watch) nextRoute(took time.Duration) int {
 	return -1
 }
 
-// A sample on which the new version differs gets up to so many rounds. Noise does not repeat, and a cache is cold only once.
-const maxRounds = 4
+// cost is how long spare CPU takes to cover a round. Each of its three copies computes for no longer than the request took.
+func (w *watch) cost(sample gateway.Sample) time.Duration {
+	gap := w.orders.Routes[sample.Route].Gap
+	if w.orders.Cores > 0 {
+		return min(gap, time.Duration(float64(3*sample.Took)/w.orders.Cores))
+	}
+	return gap
+}
+
+// charge is for each round that begins. The caller holds mu.
+func (w *watch) charge(sample gateway.Sample) {
+	r := &w.routes[sample.Route]
+	r.paidUntil = time.Now().Add(max(time.Until(r.paidUntil), 0) + w.cost(sample))
+}
 
 // try runs a sample's rounds. It tallies each as it ends, since those of a slow request would together outlast the watch.
-func (w *watch) try(ctx context.Context, sample gateway.Sample, old Target, expected []string) {
-	tally := &w.routes[sample.Route].tally
-	snapshot := scratch.NewSnapshot(w.Source, sample.Undo, sample.Failed)
-	var rounds []Round
+func (w *watch) try(ctx context.Context, sample gateway.Sample, trial *Trial) {
+	counting := sampleTally{RouteTally: &w.routes[sample.Route].tally}
 	for again := true; again; {
-		round, stopped := Run(ctx, sample, snapshot, [3]Target{old, {w.Gateway, w.version}, old}, expected)
-		again = stopped == "" && (len(round.Differed) > 0 || round.slow) && len(rounds)+1 < maxRounds
+		round, stopped := trial.Run(ctx, sample)
 		w.mu.Lock()
-		if len(rounds) == 0 {
-			tally.Running--
-		} else {
-			tally.Repeating--
-		}
-		switch {
-		case stopped == "":
-			addRound(tally, rounds, round)
-		case len(rounds) > 0:
-		case stopped == scratch.Fault:
-			tally.Faults++
-		default:
-			update(&tally.Stopped, string(stopped), func(n *int) { *n++ })
-		}
-		if rounds = append(rounds, round); again {
-			tally.Repeating++
+		if again = counting.add(round, stopped, w.orders.Running()); again {
+			w.charge(sample)
 		} else {
 			w.running--
 		}
 		w.mu.Unlock()
 	}
 	w.news.Ring()
-}
-
-// addRound counts a round of a sample, given the earlier ones.
-func addRound(tally *control.RouteTally, earlier []Round, round Round) {
-	if len(earlier) == 0 {
-		tally.Compared++
-	}
-	if round.slow && len(earlier) == maxRounds-1 && !slices.ContainsFunc(earlier, func(r Round) bool { return !r.slow }) {
-		tally.Slow, tally.OldTime, tally.NewTime = tally.Slow+1, tally.OldTime+round.oldTime, tally.NewTime+round.newTime
-	}
-	// Any process may be lost or paused once, whatever its version.
-	if len(earlier) == 0 && round.unanswered {
-		return
-	}
-	if len(earlier) > 0 && earlier[0].unanswered {
-		earlier = earlier[1:]
-	}
-	fields := map[string]control.FieldTally{}
-	for _, name := range withAny(round.Differed) {
-		field := control.FieldTally{Differed: 1, Example: round.id}
-		if !slices.ContainsFunc(earlier, func(r Round) bool { return slices.Contains(withAny(r.Differed), name) }) {
-			field.Samples = 1
-		}
-		fields[name] = field
-	}
-	for _, name := range withAny(round.noise) {
-		fields[name] = fields[name].Add(control.FieldTally{Noise: 1})
-	}
-	for _, name := range round.added {
-		fields[name] = control.FieldTally{Added: true}
-	}
-	for _, name := range slices.Sorted(maps.Keys(fields)) {
-		field := fields[name]
-		// Names that have only been noise or added may come from the data, and must leave room for those that differ.
-		if _, known := tally.Fields[name]; known || field.Differed > 0 || name == control.AnyField || len(tally.Fields) < maxNames/2 {
-			update(&tally.Fields, name, func(sum *control.FieldTally) { *sum = sum.Add(field) })
-		}
-	}
-}
-
-func withAny(names []string) []string {
-	if len(names) == 0 {
-		return nil
-	}
-	return append(slices.Clip(names), control.AnyField)
-}
-
-// update changes a map's value, unless the name is new and the map is full.
-func update[T any](values *map[string]T, name string, change func(*T)) {
-	if *values == nil {
-		*values = map[string]T{}
-	}
-	if value, known := (*values)[name]; known || len(*values) < maxNames {
-		change(&value)
-		(*values)[name] = value
-	}
 }

@@ -9,6 +9,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/gateway"
 	"github.com/placewell/placewell/internal/store/scratch"
@@ -45,10 +47,10 @@ func (g *fakeGateway) Copy(ctx context.Context, _ gateway.Sample, version contro
 // follow starts a mirror of one route, which has kept some samples.
 func follow(t *testing.T, g *fakeGateway, gap time.Duration, samples int) *Mirror {
 	m := &Mirror{Gateway: g}
-	m.Follow(starting, &control.Mirror{Serving: serving, OneIn: []uint32{1}, Gap: gap})
+	m.Follow(starting, &control.Mirror{Serving: serving, Routes: []control.MirrorRoute{{OneIn: 1}}, Gap: gap})
 	t.Cleanup(func() { m.Follow(0, nil) })
 	for range samples {
-		g.keep(gateway.Sample{Request: make([]byte, 100)})
+		g.keep(gateway.Sample{Request: make([]byte, 100), Done: true, Status: http.StatusOK})
 	}
 	return m
 }
@@ -79,7 +81,7 @@ func TestSamplesAreBoundedInNumberSizeAndAge(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := new(fakeGateway)
 		m := follow(t, g, 0, 2*maxKept)
-		if tally := after(m, MaxAge); tally.Waiting != maxKept || tally.Requests != 2*maxKept || tally.Compared != 0 {
+		if tally := after(m, maxWait); tally.Waiting != maxKept || tally.Requests != 2*maxKept || tally.Compared != 0 {
 			t.Errorf("the tally is %+v", tally)
 		}
 		if tally := after(m, time.Millisecond); tally.Waiting != 0 {
@@ -94,31 +96,75 @@ func TestSamplesAreBoundedInNumberSizeAndAge(t *testing.T) {
 	})
 }
 
-func TestOnlyWhatRepeatsCountsAsAHangOrAsSlow(t *testing.T) {
-	hang := func(ctx context.Context) (int, error) { <-ctx.Done(); return 0, ctx.Err() }
-	slow := func(context.Context) (int, error) { time.Sleep(time.Second); return http.StatusOK, nil }
+func TestOnlyWhatRepeatsOrLastsCountsAsAHangOrAsSlow(t *testing.T) {
+	taking := func(d time.Duration, err error) func(context.Context) (int, error) {
+		return func(ctx context.Context) (int, error) {
+			if !sleep.For(ctx, d) {
+				return 0, ctx.Err()
+			}
+			return http.StatusOK, err
+		}
+	}
+	timeout, lost := taking(time.Second, gateway.ErrTimedOut), taking(0, outcome.ErrUnknown)
 	wrong := func(context.Context) (int, error) { return http.StatusTeapot, nil }
+	type counts struct{ compared, differed, slow, hung, lost int }
 	for name, c := range map[string]struct {
-		trouble              func(context.Context) (int, error)
-		runs, differed, slow int
+		trouble func(context.Context) (int, error)
+		runs    int
+		want    counts
 	}{
-		"a pause":          {hang, 1, 0, 0},
-		"a hang":           {hang, maxRounds, maxRounds - 1, 0},
-		"a cold cache":     {slow, 1, 0, 0},
-		"a slow build":     {slow, maxRounds, 0, 1},
-		"a chance failure": {wrong, 1, 1, 0},
-		"a bug":            {wrong, maxRounds, maxRounds, 0},
+		"a pause":           {timeout, 1, counts{compared: 1}},
+		"a hang":            {timeout, maxRounds, counts{hung: maxRounds - 1}},
+		"a long hang":       {taking(30*time.Second, gateway.ErrTimedOut), maxRounds, counts{hung: maxRounds}},
+		"a lost process":    {lost, 1, counts{compared: 1}},
+		"a crash":           {lost, maxRounds, counts{lost: maxRounds - 1}},
+		"a cold cache":      {taking(time.Second, nil), 1, counts{compared: 1}},
+		"a very cold cache": {taking(20*time.Second, nil), 1, counts{compared: 1}},
+		"a slow build":      {taking(time.Second, nil), maxRounds, counts{compared: 1, slow: 1}},
+		"a chance failure":  {wrong, 1, counts{compared: 1, differed: 1}},
+		"a bug":             {wrong, maxRounds, counts{compared: 1, differed: maxRounds}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			m := follow(t, &fakeGateway{next: func(ctx context.Context, run int) (int, error) {
-				if run <= c.runs {
-					return c.trouble(ctx)
+			var runs atomic.Int64
+			m := follow(t, &fakeGateway{next: func(ctx context.Context, _ int) (int, error) {
+				if int(runs.Load()) < c.runs {
+					status, err := c.trouble(ctx)
+					if ctx.Err() == nil { // A cache whose filling is cut short stays cold.
+						runs.Add(1)
+					}
+					return status, err
 				}
 				return http.StatusOK, nil
 			}}, time.Millisecond, 1)
 			tally := after(m, time.Minute)
-			if tally.Compared != 1 || tally.Repeating != 0 || tally.Slow != c.slow || tally.Fields[control.AnyField].Differed != c.differed {
+			got := counts{tally.Compared, tally.Fields[control.AnyField].Differed, tally.Slow, tally.Hung.Differed, tally.Lost.Differed}
+			if got != c.want || tally.Repeating != 0 || tally.Overdue != 0 || len(tally.Partly) > 0 {
 				t.Errorf("%s: the tally is %+v", name, tally)
+			}
+		})
+	}
+}
+
+func TestNoMoreCopiesStartWhileSomeAreOverdue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := follow(t, &fakeGateway{next: func(ctx context.Context, _ int) (int, error) { <-ctx.Done(); return 0, ctx.Err() }}, 100*time.Millisecond, 100)
+		if tally := after(m, 9*time.Second); tally.Overdue != tally.Running || tally.Running < maxOverdue || tally.Running > 32 {
+			t.Errorf("the tally is %+v", tally)
+		}
+	})
+}
+
+func TestCostlyCopiesKeepToTheSpareCPU(t *testing.T) {
+	for took, want := range map[time.Duration]int{100 * time.Microsecond: 100, 20 * time.Millisecond: 25, time.Second: 5} {
+		synctest.Test(t, func(t *testing.T) {
+			g := new(fakeGateway)
+			m := follow(t, g, 0, 0)
+			for range 100 {
+				g.keep(gateway.Sample{Done: true, Status: http.StatusOK, Took: took})
+			}
+			m.Follow(starting, &control.Mirror{Serving: serving, Routes: []control.MirrorRoute{{OneIn: 1, Gap: time.Second}}, Gap: time.Millisecond, Cores: 0.3})
+			if tally := after(m, 5*time.Second); tally.Compared < want*3/4 || tally.Compared > want+1 {
+				t.Errorf("of requests that take %v, %d were copied", took, tally.Compared)
 			}
 		})
 	}

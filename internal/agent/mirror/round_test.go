@@ -34,8 +34,8 @@ func TestACopyIsComparedInItsAnswerWritesAndTasks(t *testing.T) {
 				inEachLayout(t, new(build), next, func(s *shop) {
 					sample := s.request(path, http.StatusCreated)
 					s.wantDiffering(sample, slices.DeleteFunc([]string{field}, func(f string) bool { return f == "" })...)
-					if round, _ := s.round(sample, field); len(round.Differed) > 0 {
-						s.t.Errorf("%q differed although %s was expected to", round.Differed, field)
+					if round, _ := s.round(sample, field); slices.Contains(round.Differed(), field) || (len(round.Differed()) > 0) != (field == "status") {
+						s.t.Errorf("%q differed when %s was expected to", round.Differed(), field)
 					}
 				})
 			})
@@ -173,7 +173,7 @@ func TestACopyThatWouldMissItsOwnWriteInAListingIsStopped(t *testing.T) {
 		return page, errors.Join(err, listErr)
 	})
 	s := openShop(t, layouts["together"], b, b)
-	s.wantStopped(s.request("/other", http.StatusOK), "it lists a table to which it has written")
+	s.wantStopped(s.request("/other", http.StatusOK), "it lists a table to which it writes")
 }
 
 func TestEachCopyHasItsOwnID(t *testing.T) {

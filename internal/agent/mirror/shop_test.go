@@ -166,6 +166,9 @@ type shop struct {
 	old, next *onebox.Box
 	ctx       context.Context
 	samples   []gateway.Sample
+	// These are for its rounds: the modules that one version bars, and how long ago the request came.
+	barred []string
+	age    time.Duration
 }
 
 var layouts = map[string]onebox.Layout{"together": {{0, 1, 2}}, "apart": {{0}, {1}, {2}}}
@@ -220,8 +223,9 @@ func (s *shop) round(sample gateway.Sample, expected ...string) (mirror.Round, s
 	s.store.armed.Store(true)
 	defer s.store.armed.Store(false)
 	old, next := mirror.Target{Copier: s.old.Gateway, Version: onebox.Version}, mirror.Target{Copier: s.next.Gateway, Version: onebox.Version}
-	from := scratch.NewSnapshot(scratch.ReadOnly(s.store), sample.Undo, sample.Failed)
-	round, stopped := mirror.Run(s.t.Context(), sample, from, [3]mirror.Target{old, next, old}, expected)
+	trial := mirror.Trial{Targets: [3]mirror.Target{old, next, old}, Source: scratch.ReadOnly(s.store), Barred: s.barred, Expected: expected}
+	sample.Arrived = time.Now().Add(-s.age)
+	round, stopped := trial.Run(s.t.Context(), sample)
 	s.wantUntouched()
 	return round, stopped
 }
@@ -237,8 +241,8 @@ func (s *shop) wantUntouched() {
 
 func (s *shop) wantDiffering(sample gateway.Sample, fields ...string) {
 	s.t.Helper()
-	if round, stopped := s.round(sample); stopped != "" || !slices.Equal(round.Differed, fields) {
-		s.t.Errorf("the copies differ in %q, and not in %q; stopped: %q", round.Differed, fields, stopped)
+	if round, stopped := s.round(sample); stopped != "" || !slices.Equal(round.Differed(), fields) {
+		s.t.Errorf("the copies differ in %q, and not in %q; stopped: %q", round.Differed(), fields, stopped)
 	}
 }
 

@@ -30,9 +30,12 @@ func DeclareCounter(name string) *Counter {
 
 // Take subtracts an amount, or returns a *kv.Shortage. Without wait, it returns at once if it is in a transaction.
 func (c *Counter) Take(ctx context.Context, key string, amount int64, wait bool) error {
+	noted := beginUndo(ctx, c.key(key))
 	err := c.take(ctx, key, amount, wait)
 	if err == nil {
-		undoOf(ctx).Add(c.key(key), -amount)
+		noted.Added(-amount)
+	} else if errors.Is(err, kv.ErrNotEnough) {
+		noted.Void()
 	}
 	switch {
 	case !wait:
@@ -67,6 +70,7 @@ func (c *Counter) take(ctx context.Context, key string, amount int64, wait bool)
 func (c *Counter) Give(ctx context.Context, key string, amount int64) error {
 	s, err := c.enter(ctx, key, amount, true)
 	defer s.end()
+	noted := beginUndo(ctx, c.key(key))
 	switch {
 	case err != nil:
 	case s.txn == nil:
@@ -75,7 +79,7 @@ func (c *Counter) Give(ctx context.Context, key string, amount int64) error {
 		err = s.txn.Write(ctx, s.writer(), c.rider(kv.StepGive, key, amount))
 	}
 	if err == nil {
-		undoOf(ctx).Add(c.key(key), amount)
+		noted.Added(amount)
 	}
 	return txn.FailUnawaited(ctx, outcome.Note(ctx, c.describe(key, err)))
 }
@@ -106,6 +110,7 @@ func (c *Counter) Delete(ctx context.Context, key string) error {
 	case s.txn != nil:
 		err = errors.New("a transaction cannot delete a key, since others may give to it meanwhile; use Take, or state.Outside")
 	default:
+		undoOf(ctx).Lose()
 		err = kv.DeleteCounter(ctx, s.config.Store, s.writer(), c.key(key))
 	}
 	return txn.NoteError(ctx, outcome.Note(ctx, c.describe(key, err)))

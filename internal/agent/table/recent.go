@@ -125,7 +125,9 @@ func fallBack[T any](ctx context.Context, d *Declaration, key string, reader *co
 	default:
 		record, err = s.config.Store.Get(ctx, d.key(key))
 	}
-	noteSlowStore(s.Origin, time.Since(began), err)
+	if noteSlowStore(s.Origin, time.Since(began), err); err == nil {
+		err = s.vet(ctx, d.key(key), valueOf(record))
+	}
 	if err != nil || record.Revision == 0 {
 		return value, false, err
 	}

@@ -1,8 +1,11 @@
 package table
 
 import (
+	"bytes"
 	"context"
 
+	"github.com/placewell/placewell/internal/agent/txn"
+	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/scratch"
 )
 
@@ -13,6 +16,57 @@ type UndoKey struct{}
 func undoOf(ctx context.Context) *scratch.Undo {
 	undo, _ := ctx.Value(UndoKey{}).(*scratch.Undo)
 	return undo
+}
+
+// beginUndo returns nil unless the request is to be copied. Its write must then learn what it replaces, so it is neither blind nor deferred.
+func beginUndo(ctx context.Context, key kv.Key) *scratch.Write {
+	undo, id := undoOf(ctx), uint64(0)
+	if undo == nil {
+		return nil
+	}
+	if scope := txn.Of(ctx); scope != nil {
+		id = scope.ID()
+	}
+	return undo.Begin(key, id)
+}
+
+// noting returns change, and a function to be given the result of the write that has run it. Any run but the last may be on a guess.
+func noting(w *scratch.Write, always bool, change edit) (_ edit, done func(error) error) {
+	if w == nil {
+		return change, func(err error) error { return err }
+	}
+	var last move
+	return func(old []byte) (next []byte, err error) {
+			next, err = change(old)
+			last = move{old: old, next: next}
+			return next, err
+		}, func(err error) error {
+			switch {
+			case err != nil:
+			case always || !bytes.Equal(last.old, last.next):
+				w.Replaced(last.old)
+			default:
+				w.Void()
+			}
+			return err
+		}
+}
+
+// deleteNoting is Delete for a request that is to be copied.
+func (o *operation) deleteNoting(ctx context.Context, d *Declaration, key string) error {
+	change, done := noting(beginUndo(ctx, d.key(key)), true, remove)
+	if session := o.Session; o.txn != nil {
+		return o.txn.Start(ctx, o.writer(), d.key(key), func(op *txn.Op) error { return done(session.editInTxn(op, d, key, kv.Record{}, true, change)) })
+	}
+	return done(o.apply(ctx, d, key, putting, change))
+}
+
+// vet comes before the program is given what a record holds. It stops a copy of a request that may not be told that.
+func (s *Session) vet(ctx context.Context, key kv.Key, value []byte) error {
+	if store, ok := s.config.Store.(*scratch.Client); ok {
+		return store.Vet(ctx, key, value)
+	}
+	return nil
 }
 
 // Over returns a session for a copy of a request. It has the tables and the policy of s, and none of the records that s has seen.

@@ -52,7 +52,7 @@ func read[T any](ctx context.Context, d *Declaration, key string, peek bool) (va
 	}
 	noteSlowStore(s.Origin, time.Since(began), err)
 	if err == nil {
-		undoOf(ctx).Read(d.key(key), valueOf(record))
+		err = s.vet(ctx, d.key(key), valueOf(record))
 	}
 	if err != nil || record.Revision == 0 {
 		return value, false, d.fail(ctx, key, err)
@@ -113,9 +113,10 @@ func Insert[T any](ctx context.Context, d *Declaration, key string, value T) err
 func Delete(ctx context.Context, d *Declaration, key string) error {
 	s, err := enter(ctx, d, key, true)
 	defer s.end()
-	undoOf(ctx).Write(d.key(key))
 	switch {
 	case err != nil:
+	case undoOf(ctx) != nil:
+		err = s.deleteNoting(ctx, d, key)
 	case s.txn != nil:
 		err = s.deleteInTxn(ctx, d, key)
 	case len(d.indexes) > 0:
@@ -161,13 +162,18 @@ func (o *operation) apply(ctx context.Context, d *Declaration, key string, how e
 func modify[T any](ctx context.Context, s operation, d *Declaration, key string, how editing, change func(*T, bool) error) (zero T, err error) {
 	// last is what the latest run of change gave.
 	var last struct {
+		old   []byte
 		value *T
 		err   error
 	}
-	session, former := s.Session, undoOf(ctx).Write(d.key(key))
+	session := s.Session
 	apply := func(old []byte) ([]byte, error) {
-		former.Was(old)
-		last.err = nil
+		last.old, last.err = old, nil
+		if !how.whole && old != nil { // Absence may be only a guess.
+			if err := session.vet(ctx, d.key(key), old); err != nil {
+				return nil, err
+			}
+		}
 		next, err := d.edit(old, session.use(d), how.whole, func(value any) error {
 			last.value = value.(*T)
 			last.err = change(last.value, old != nil)
@@ -182,7 +188,13 @@ func modify[T any](ctx context.Context, s operation, d *Declaration, key string,
 		}
 		return old, nil
 	}
-	switch err = s.apply(ctx, d, key, how, apply); {
+	apply, done := noting(beginUndo(ctx, d.key(key)), how.always, apply)
+	err = done(s.apply(ctx, d, key, how, apply))
+	// An Update tells that there was no record, and an Insert that there was one.
+	if err == nil && (!how.whole && last.old == nil || how.whole && last.err != nil) {
+		err = s.vet(ctx, d.key(key), last.old)
+	}
+	switch {
 	case err != nil:
 		return zero, txn.FailWrite(ctx, d.fail(ctx, key, err))
 	case last.err != nil:

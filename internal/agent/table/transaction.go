@@ -44,6 +44,12 @@ func (o *operation) transact(ctx context.Context, work func(context.Context, *tx
 		if !returned {
 			_ = scope.Abort(outcome.ErrPanicked) // The panic goes on.
 		}
+		switch {
+		case returned && err == nil || !mayHaveCommitted:
+			undoOf(ctx).Decide(scope.ID(), mayHaveCommitted)
+		default:
+			undoOf(ctx).Lose()
+		}
 		if !mayHaveCommitted {
 			tellTally(ctx, TallyChange{Kind: ReturnTxnsNumbers, Txn: scope.ID()})
 		}
@@ -132,9 +138,8 @@ func putInTxn[T any](ctx context.Context, o *operation, d *Declaration, key stri
 	}
 	session := o.Session
 	fresh, freshErr := guard(func([]byte) ([]byte, error) { return d.write(data, 0, stored{}, session.use(d), true) }, nil)
-	former := undoOf(ctx).Write(d.key(key))
 	replace := func(old []byte) ([]byte, error) {
-		if former.Was(old); old == nil {
+		if old == nil {
 			return fresh, freshErr
 		}
 		d.noteOverwrite()
@@ -146,10 +151,12 @@ func putInTxn[T any](ctx context.Context, o *operation, d *Declaration, key stri
 			return err
 		})
 	}
+	noted := beginUndo(ctx, d.key(key))
 	run := func(op *txn.Op) error {
-		return d.describe(key, session.editInTxn(op, d, key, op.Found, true, func(old []byte) ([]byte, error) { return guard(replace, old) }))
+		change, done := noting(noted, true, func(old []byte) ([]byte, error) { return guard(replace, old) })
+		return d.describe(key, done(session.editInTxn(op, d, key, op.Found, true, change)))
 	}
-	if freshErr != nil || len(d.indexes) > 0 {
+	if freshErr != nil || noted != nil || len(d.indexes) > 0 {
 		return o.txn.Start(ctx, o.writer(), d.key(key), run)
 	}
 	first := kv.Rider{Kind: kv.StepSwap, Write: kv.Write{Key: d.key(key), Value: fresh}}

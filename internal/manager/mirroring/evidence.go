@@ -26,12 +26,21 @@ type evidence struct {
 
 func (w *Watch) addUp() {
 	for i := range w.routes {
-		sum := evidence{RouteTally: control.RouteTally{Stopped: map[string]int{}, Fields: map[string]control.FieldTally{}}}
+		sum := evidence{RouteTally: control.RouteTally{
+			Stopped: map[string]int{}, Partly: map[string]int{}, PassedOver: map[string]int{}, Fields: map[string]control.FieldTally{},
+		}}
 		for _, tally := range w.tallies {
 			sum.add(tally.Routes[i], tally.Elapsed)
 		}
 		if sum.NewTime.Seconds() <= sum.OldTime.Seconds()*(1+w.config.Slowdown) {
 			sum.Slow = 0
+		}
+		// A process that goes away says nothing of its version unless it has crashed, and nor does a hang beside a machine's fault.
+		if w.crash == "" {
+			sum.Lost = control.FieldTally{}
+		}
+		if w.faulted {
+			sum.Hung = control.FieldTally{}
 		}
 		w.routes[i].evidence = sum
 	}
@@ -48,20 +57,35 @@ func (e *evidence) add(t control.RouteTally, elapsed time.Duration) {
 	e.OldTime += t.OldTime
 	e.NewTime += t.NewTime
 	e.Faults += t.Faults
-	for cause, n := range t.Stopped {
-		e.Stopped[cause] += n
-	}
+	e.Overdue += t.Overdue
+	e.Lost, e.Hung = e.Lost.Add(t.Lost), e.Hung.Add(t.Hung)
+	addCauses(e.Stopped, t.Stopped)
+	addCauses(e.Partly, t.Partly)
+	addCauses(e.PassedOver, t.PassedOver)
 	for name, field := range t.Fields {
 		e.Fields[name] = e.Fields[name].Add(field)
 	}
 }
 
-func (e *evidence) stopped() (n int) {
-	for _, each := range e.Stopped {
+func addCauses(sum, more map[string]int) {
+	for cause, n := range more {
+		sum[cause] += n
+	}
+}
+
+func total(causes map[string]int) (n int) {
+	for _, each := range causes {
 		n += each
 	}
 	return n
 }
+
+func (e *evidence) stopped() int { return total(e.Stopped) }
+
+// tried counts the samples of which everything was compared.
+func (e *evidence) tried() int { return e.Compared - total(e.Partly) }
+
+func (e *evidence) unanswered() control.FieldTally { return e.Lost.Add(e.Hung) }
 
 func (e *evidence) ended() int { return e.Compared + e.Faults + e.stopped() }
 
@@ -88,7 +112,9 @@ func (e *evidence) mostlySlow() bool { return e.Slow > 0 && 2*e.Slow >= e.Compar
 func (e *evidence) tooSlow() bool { return e.mostlySlow() && e.Slow >= leastSlow }
 
 // doubtful reports whether more samples might decide against the version.
-func (e *evidence) doubtful() bool { return len(e.fields(suspect)) > 0 || e.mostlySlow() }
+func (e *evidence) doubtful() bool {
+	return len(e.fields(suspect)) > 0 || e.mostlySlow() || suspect(e.unanswered())
+}
 
 func (e *evidence) goal() int {
 	if e.doubtful() {

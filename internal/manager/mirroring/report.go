@@ -10,6 +10,7 @@ import (
 
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager/quotes"
+	"github.com/placewell/placewell/internal/store/scratch"
 )
 
 // The bounds on the fields that are named for a route, on the routes that a failure describes, and on those that are listed as tried.
@@ -32,34 +33,40 @@ func SplitExpected(name string) (pattern, field string) {
 // quoted marks names of fields as the program's words, since a JSON object's may come from its data.
 func quoted(text string) string { return quotes.Mark(" "+strings.ReplaceAll(text, "\n", " "), " ")[1:] }
 
-// culprits returns the fields to name for a route that has failed, without those that lie within another of them.
-func (r *route) culprits() []string {
-	names := slices.DeleteFunc(r.fields(suspect), func(name string) bool { return name == control.AnyField || name == control.NoAnswerField })
-	if !slices.ContainsFunc(names, func(name string) bool { return r.Fields[name].Samples >= leastSamples }) && len(names) >= leastSamples {
-		return []string{commonParent(names)} // The names come from the data.
+// printed returns the names of fields as an operator sees them.
+func printed(fields []string) (names []string) {
+	for _, field := range fields[:min(len(fields), mostListed)] {
+		names = append(names, control.FieldName(field))
 	}
-	var outer []string
-	for _, name := range names {
-		if !slices.ContainsFunc(names, func(other string) bool { return other != name && control.CoversField(other, name) }) {
-			outer = append(outer, name)
-		}
-	}
-	return outer
+	return names
 }
 
-// commonParent returns the innermost field that covers all the names, or the first name if none does.
-func commonParent(names []string) string {
-	for parent := names[0]; control.IsField(parent); parent = parent[:max(strings.LastIndexAny(parent, ".:"), 0)] {
-		if !slices.ContainsFunc(names, func(name string) bool { return !control.CoversField(parent, name) }) {
+// culprits names the fields of a route that has failed, without those that lie within another of them.
+func (r *route) culprits() []string {
+	fields := slices.DeleteFunc(r.fields(suspect), func(name string) bool { return name == control.AnyField })
+	if !slices.ContainsFunc(fields, func(name string) bool { return r.Fields[name].Samples >= leastSamples }) && len(fields) >= leastSamples {
+		return printed([]string{commonParent(fields)}) // The names come from the data.
+	}
+	return printed(slices.DeleteFunc(slices.Clone(fields), func(field string) bool {
+		return slices.ContainsFunc(fields, func(other string) bool { return strings.HasPrefix(field, other+control.Within) })
+	}))
+}
+
+// commonParent returns the innermost field that covers all the others, or the first if none does.
+func commonParent(fields []string) string {
+	for parent := fields[0]; parent != ""; parent = control.ParentField(parent) {
+		if !slices.ContainsFunc(fields, func(field string) bool { return !control.CoversField(control.FieldName(parent), field) }) {
 			return parent
 		}
 	}
-	return names[0]
+	return fields[0]
 }
 
 // Failed reports whether the copies have decided against the version.
 func (w *Watch) Failed() bool {
-	return slices.ContainsFunc(w.routes, func(r route) bool { return r.differs() || r.tooSlow() })
+	return slices.ContainsFunc(w.routes, func(r route) bool {
+		return r.differs() || r.tooSlow() || decisive(r.Lost) || w.hangStands && decisive(r.unanswered())
+	})
 }
 
 // failure says why the version must be dropped, and how to deploy it all the same. It is "" if it need not be.
@@ -75,7 +82,6 @@ func (w *Watch) failure() string {
 	for _, r := range w.routes {
 		// Once the version has failed, a route with less evidence is worth naming too, so that one more deploy suffices.
 		names := r.culprits()
-		names = names[:min(len(names), mostListed)]
 		if len(names) > 0 {
 			all := r.Fields[control.AnyField]
 			findings = append(findings, fmt.Sprintf("%s differs in %s, in %d of %d samples, such as request %s",
@@ -110,7 +116,7 @@ func (w *Watch) failure() string {
 
 // unanswered is the failure of a version that has crashed or hung, or else "". A crash loses the copies of other routes too, so the worst comes first.
 func (w *Watch) unanswered() string {
-	lost := func(r route) control.FieldTally { return r.Fields[control.NoAnswerField] }
+	lost := func(r route) control.FieldTally { return r.unanswered() }
 	routes := slices.DeleteFunc(slices.Clone(w.routes), func(r route) bool { return lost(r).Samples == 0 })
 	samples := 0
 	for _, r := range routes {
@@ -119,10 +125,11 @@ func (w *Watch) unanswered() string {
 	if samples < leastSamples {
 		return ""
 	}
-	slices.SortStableFunc(routes, func(a, b route) int { return cmp.Compare(lost(b).Differed*a.Compared, lost(a).Differed*b.Compared) })
+	all := func(r route) int { return r.ended() + r.Repeating }
+	slices.SortStableFunc(routes, func(a, b route) int { return cmp.Compare(lost(b).Differed*all(a), lost(a).Differed*all(b)) })
 	var findings []string
 	for _, r := range routes[:min(len(routes), mostFindings)] {
-		findings = append(findings, fmt.Sprintf("%s in %d of %d samples, such as request %s", r.pattern, lost(r).Samples, r.Compared, lost(r).Example))
+		findings = append(findings, fmt.Sprintf("%s in %d of %d samples, such as request %s", r.pattern, lost(r).Samples, max(all(r), lost(r).Samples), lost(r).Example))
 	}
 	if w.crash == "" {
 		return "it hangs on copies of requests: " + strings.Join(findings, "; ")
@@ -138,11 +145,11 @@ func (w *Watch) Report() string {
 	var tried, remarks, causes []string
 	untried := map[string][]string{}
 	for _, r := range w.routes {
-		if r.Compared > 0 {
-			tried, remarks = append(tried, fmt.Sprintf("%s (%d)", r.pattern, r.Compared)), append(remarks, r.remarks()...)
+		if remarks = append(remarks, r.remarks()...); r.tried() > 0 {
+			tried = append(tried, fmt.Sprintf("%s (%d)", r.pattern, r.tried()))
 			continue
 		}
-		cause := r.whyUntried(w.running != 0)
+		cause := w.whyUntried(&r)
 		if untried[cause] = append(untried[cause], r.pattern); !slices.Contains(causes, cause) {
 			causes = append(causes, cause)
 		}
@@ -160,32 +167,59 @@ func (w *Watch) Report() string {
 	return strings.Join(append(lines, remarks...), "\n")
 }
 
-func (r *route) whyUntried(ran bool) string {
+func (w *Watch) whyUntried(r *route) string {
+	causes := r.untried()
 	switch {
 	case r.skipped != "":
 		return r.skipped
-	case len(r.Stopped) > 0:
-		return r.commonestStop()
-	case r.Faults > 0:
-		return "its copies met faults"
-	case r.Waiting > 0 && ran:
+	case decisive(r.unanswered()):
+		return "the new version gave no answer"
+	case r.Overdue > 0:
 		return "its copies did not end in time"
+	case len(causes) > 0:
+		return commonest(causes)
+	case r.Requests > 0 && w.starved:
+		return "the fleet was overloaded"
+	case r.Running+r.Repeating > 0:
+		return "its copies did not end in time"
+	case r.Requests > 0:
+		return "none of its samples had its turn"
 	}
 	return "no request was sampled"
 }
 
-func (r *route) commonestStop() string {
-	return slices.MaxFunc(slices.Sorted(maps.Keys(r.Stopped)), func(a, b string) int { return cmp.Compare(r.Stopped[a], r.Stopped[b]) })
+// untried counts, by cause, the requests that were drawn and not tried.
+func (r *route) untried() map[string]int {
+	causes := map[string]int{}
+	for _, more := range []map[string]int{r.Stopped, r.Partly, r.PassedOver} {
+		addCauses(causes, more)
+	}
+	if r.Faults > 0 {
+		causes[string(scratch.Fault)] += r.Faults
+	}
+	return causes
 }
 
-// remarks is for a route that has been tried.
+func commonest(causes map[string]int) string {
+	return slices.MaxFunc(slices.Sorted(maps.Keys(causes)), func(a, b string) int { return cmp.Compare(causes[a], causes[b]) })
+}
+
+// remarks says what a route's count, or its reason, leaves out.
 func (r *route) remarks() (lines []string) {
-	if n := r.stopped(); n > 0 {
-		lines = append(lines, fmt.Sprintf("%s: %d more were not tried, since %s", r.pattern, n, r.commonestStop()))
+	if causes := r.untried(); r.tried() > 0 && len(causes) > 0 {
+		cause := commonest(causes)
+		line := fmt.Sprintf("%s: %d more were not tried, since %s", r.pattern, causes[cause], cause)
+		if others := total(causes) - causes[cause]; others > 0 {
+			line += fmt.Sprintf(", and %d for other reasons", others)
+		}
+		lines = append(lines, line)
 	}
-	list := func(names []string) string { return quoted(strings.Join(names[:min(len(names), mostListed)], ", ")) }
+	list := func(names []string) string { return quoted(strings.Join(names, ", ")) }
 	if added := r.fields(func(f control.FieldTally) bool { return f.Added }); len(added) > 0 {
-		lines = append(lines, fmt.Sprintf("%s: only the new version has %s", r.pattern, list(added)))
+		lines = append(lines, fmt.Sprintf("%s: only the new version has %s", r.pattern, list(printed(added))))
+	}
+	if varied := r.fields(func(f control.FieldTally) bool { return f.Varied > 0 && 2*f.Varied >= r.Compared }); len(varied) > 0 {
+		lines = append(lines, fmt.Sprintf("%s: the old version's copies disagree in %s, so nothing is known of that", r.pattern, list(printed(varied))))
 	}
 	if names := r.culprits(); len(names) > 0 && !r.differs() {
 		all := r.Fields[control.AnyField]

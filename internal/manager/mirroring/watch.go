@@ -6,18 +6,12 @@ package mirroring
 
 import (
 	"cmp"
-	"fmt"
-	"math"
-	"reflect"
 	"slices"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
-	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/manager/judge"
-	"github.com/placewell/placewell/internal/store/queue"
 )
 
 // How many samples a route is given (journal/trying-releases.md).
@@ -38,21 +32,16 @@ const (
 	usualTime, slowestTime = 14 * time.Second, 24 * time.Second
 	// With one they get longestTime.
 	longestTime = 29 * time.Second
+	// With a copy that is overdue they get hangTime, in which one that began within usualTime reaches a route's default timeout.
+	hangTime = 45 * time.Second
+	// A machine that is unheard for silentTime has had a fault.
+	silentTime = 3 * time.Second
 	// The last samples need lastTime to end.
 	lastTime = 3 * time.Second
 	// They go on for listingTime after the version has failed, so that its report names the other fields that differ too.
 	listingTime = 3 * time.Second
 	// The gateways' own counts of requests are trusted after settleTime.
 	settleTime = 2 * time.Second
-)
-
-// The fleet starts at most one sample for every requestsPerSample requests, within these bounds for each second. A sample is
-// three copies, and takes the CPU of up to about sampleCost requests. Samples should use only spareShare of the idle CPU.
-const (
-	requestsPerSample      = 25
-	slowestSampling        = 400 // So few are not felt, however busy the fleet is.
-	leastPace, fastestPace = 50, 600
-	sampleCost, spareShare = 10, 0.08
 )
 
 // Config describes a watch.
@@ -70,10 +59,14 @@ type Config struct {
 type Facts struct {
 	// PerSecond is the recent rate of each of the old version's routes. It is nil if that is not known yet.
 	PerSecond []float64
-	// Runnable says that every module of the new version has enough replicas, and the fleet room. Ready says that only the watch holds back the cut.
+	// Runnable says that every module of the new version has enough replicas. Ready says that only the watch holds back the cut.
 	Runnable, Ready bool
-	// Busy is the share of the machines' cores that is in use.
-	Busy float64
+	// Overloaded says that requests leave the fleet no room.
+	Overloaded bool
+	// Busy is the share of the machines' cores that is in use. Busiest is that of the busiest machine, which has so many Cores.
+	Busy, Busiest, Cores float64
+	// Unheard has how long each machine has been silent.
+	Unheard []time.Duration
 	// Crash describes the exit of one of its processes, if any has had one.
 	Crash string
 }
@@ -97,6 +90,14 @@ type Watch struct {
 	crash                  string
 	orders                 *control.Mirror
 	over                   bool
+	// hung is when the copies' hangs came to be enough. They stand once every machine has been heard since, unless one has faulted.
+	hung                clock.Time
+	hangStands, faulted bool
+	// starved is set once an overload has held copies back.
+	starved bool
+	// These are as in control.Mirror.
+	barred []string
+	stored []control.StoredForm
 	// allowed is how long the copies may take while none differs.
 	allowed time.Duration
 }
@@ -122,6 +123,7 @@ func New(now clock.Time, config Config) *Watch {
 		return w
 	}
 	old, next := &config.Old.Program, &config.New.Program
+	w.barred, w.stored = barred(old, next), storedForms(old, next)
 	for _, r := range old.Routes {
 		each := route{pattern: r.Pattern, expected: newEffects(old, next)}
 		for _, name := range config.Expected {
@@ -145,41 +147,6 @@ func New(now clock.Time, config Config) *Watch {
 	return w
 }
 
-// unfit says why no route can be tried, if none can.
-func unfit(old, next *control.Release) string {
-	switch {
-	case next.Program.Release < release.Current:
-		return fmt.Sprintf("it is built with %s", next.Program.Release)
-	case len(next.Program.Contained) == 0:
-		return "no module is Contained"
-	case old.Program.Release < release.Current:
-		return fmt.Sprintf("version %d is built with %s", old.Version, old.Program.Release)
-	}
-	return ""
-}
-
-func uncontained(program *control.Program, r control.Route) string {
-	if slices.Contains(program.Contained, r.Module) {
-		return ""
-	}
-	return "module " + program.ModuleName(r.Module) + " is not Contained"
-}
-
-// newEffects returns the fields of the tables and tasks that only the new version declares.
-func newEffects(old, next *control.Program) (fields []string) {
-	for _, t := range next.Tables {
-		if slices.ContainsFunc(old.Tables, func(o schema.Table) bool { return o.Name == t.Name }) {
-			continue
-		}
-		if kind, isTask := queue.KindOf(t.Name); isTask {
-			fields = append(fields, "send:"+kind, "delay:"+kind, "cancel:"+kind)
-		} else {
-			fields = append(fields, "write:"+t.Name)
-		}
-	}
-	return fields
-}
-
 // Tell replaces what a gateway has said before.
 func (w *Watch) Tell(gateway control.Incarnation, tally control.MirrorTally) {
 	if !w.over && tally.Version == w.config.New.Version && len(tally.Routes) == len(w.routes) {
@@ -192,8 +159,16 @@ func (w *Watch) Step(now clock.Time, facts Facts) Verdict {
 	if w.over {
 		return Verdict{Failed: w.failure()}
 	}
+	w.crash = cmp.Or(w.crash, facts.Crash)
+	unheard := w.noteSilence(now, facts.Unheard)
 	w.addUp()
+	if slices.ContainsFunc(w.routes, func(r route) bool { return decisive(r.unanswered()) }) {
+		w.hung = cmp.Or(w.hung, now)
+		w.hangStands = w.hangStands || unheard <= now.Sub(w.hung)
+	}
 	switch {
+	case facts.Overloaded: // Their time runs out even so, or an overload that they had caused would never end.
+		w.starved = w.running != 0
 	case facts.Runnable && w.running == 0:
 		w.running = now
 		for i := range w.routes {
@@ -202,7 +177,7 @@ func (w *Watch) Step(now clock.Time, facts Facts) Verdict {
 	case !facts.Runnable && w.running != 0:
 		w.running = w.running.Add(now.Sub(w.stepped)) // Its time does not run out meanwhile.
 	}
-	w.stepped, w.crash = now, cmp.Or(w.crash, facts.Crash)
+	w.stepped = now
 	rates, waits := w.rates(now, facts), false
 	pace := w.pace(now, rates, facts.Busy)
 	for i := range w.routes {
@@ -219,10 +194,21 @@ func (w *Watch) Step(now clock.Time, facts Facts) Verdict {
 	if w.over = !waits && facts.Ready; w.over { // A later sample must not call off a cut that is being confirmed.
 		return Verdict{}
 	}
-	if w.order(rates, pace); !waits {
+	if w.order(now, rates, pace, facts); !waits {
 		return Verdict{Orders: w.orders}
 	}
 	return Verdict{Orders: w.orders, Waiting: "trying it on copies of requests"}
+}
+
+// noteSilence returns the longest of any machine that was there when the watch began.
+func (w *Watch) noteSilence(now clock.Time, unheard []time.Duration) (longest time.Duration) {
+	for _, each := range unheard {
+		if each < now.Sub(w.began)+silentTime {
+			longest = max(longest, each)
+		}
+	}
+	w.faulted = w.faulted || longest >= silentTime && !w.hangStands
+	return longest
 }
 
 // rates returns the requests that each route gets in a second.
@@ -240,7 +226,11 @@ func (w *Watch) rates(now clock.Time, facts Facts) []float64 {
 // awaits reports whether the cut should wait for more of a route's samples.
 func (w *Watch) awaits(now clock.Time, r *route, perSecond float64, facts Facts) bool {
 	left := w.allowed
-	if r.doubtful() || r.Repeating > 0 {
+	mayHang := r.Overdue > 0 || decisive(r.unanswered()) && !w.Failed()
+	switch {
+	case mayHang:
+		left = hangTime
+	case r.doubtful() || r.Repeating > 0:
 		left = longestTime
 	}
 	if w.running != 0 {
@@ -250,7 +240,7 @@ func (w *Watch) awaits(now clock.Time, r *route, perSecond float64, facts Facts)
 	switch {
 	case left <= 0 || r.skipped != "":
 		return false
-	case r.Repeating > 0:
+	case r.Repeating > 0 || mayHang:
 		return true
 	case r.finished:
 		return r.Compared < r.goal() && r.Compared+r.Running >= r.goal()
@@ -260,78 +250,4 @@ func (w *Watch) awaits(now clock.Time, r *route, perSecond float64, facts Facts)
 		return expected >= float64(r.Compared+1)
 	}
 	return expected >= enough || r.Compared < few && expected >= few || r.Waiting > 0 && (w.running == 0 || r.ended() < r.atHand)
-}
-
-// pace returns how many samples the fleet should start in a second, and allows the time for that. Waits for a core grow as the idle
-// CPU shrinks, so a busy fleet spreads its samples over all the time that they may have. It hurries once a copy has differed.
-func (w *Watch) pace(now clock.Time, rates []float64, busy float64) float64 {
-	var all, needed float64
-	elapsed := now.Sub(cmp.Or(w.running, now))
-	left := max(slowestTime-lastTime-elapsed, time.Second).Seconds()
-	for i, r := range w.routes {
-		if all += rates[i]; r.skipped == "" && !r.finished {
-			needed += min(float64(enough-r.Compared-r.Running), float64(r.Waiting)+rates[i]*left)
-		}
-	}
-	fastest := min(max(all/requestsPerSample, leastPace), fastestPace)
-	if busy <= 0 || slices.ContainsFunc(w.routes, func(r route) bool { return r.doubtful() }) {
-		return fastest
-	}
-	unfelt := all * spareShare * (1 - busy) / busy / sampleCost
-	pace := max(unfelt, needed/left, all/slowestSampling, leastPace)
-	if pace >= fastest {
-		return fastest
-	}
-	w.allowed = min(max(w.allowed, elapsed+time.Duration(needed/pace*float64(time.Second))+lastTime), slowestTime)
-	return pace
-}
-
-// order brings the orders up to date. Its figures are powers of two, so that they seldom change.
-func (w *Watch) order(rates []float64, pace float64) {
-	var wanted float64
-	for _, r := range w.routes {
-		if !r.finished {
-			wanted++
-		}
-	}
-	next := &control.Mirror{Serving: w.config.Old.Version}
-	for i, r := range w.routes {
-		var oneIn uint32
-		if !r.finished {
-			oneIn = 1 << int(math.Log2(max(rates[i]*wanted/pace, 1)))
-			if was := w.oneIn(i); was != 0 && was <= 2*oneIn && oneIn <= 2*was {
-				oneIn = was
-			}
-		}
-		next.OneIn, next.Expected = append(next.OneIn, oneIn), append(next.Expected, r.expected)
-	}
-	if w.running != 0 {
-		next.Gap = time.Duration(float64(max(w.busyGateways(), 1)) / pace * float64(time.Second))
-		if w.orders != nil && w.orders.Gap > next.Gap*4/5 && w.orders.Gap < next.Gap*5/4 {
-			next.Gap = w.orders.Gap
-		}
-	}
-	switch {
-	case !slices.ContainsFunc(w.routes, func(r route) bool { return r.skipped == "" }):
-		w.orders = nil
-	case !reflect.DeepEqual(next, w.orders):
-		w.orders = next
-	}
-}
-
-func (w *Watch) oneIn(route int) uint32 {
-	if w.orders == nil {
-		return 0
-	}
-	return w.orders.OneIn[route]
-}
-
-// busyGateways counts those that have had samples.
-func (w *Watch) busyGateways() (n int) {
-	for _, tally := range w.tallies {
-		if slices.ContainsFunc(tally.Routes, func(r control.RouteTally) bool { return r.Requests > 0 }) {
-			n++
-		}
-	}
-	return n
 }

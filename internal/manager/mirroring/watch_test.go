@@ -45,7 +45,8 @@ func (f *fleet) run(w *Watch) (Verdict, time.Duration) {
 		if v.Failed != "" || v.Waiting == "" && now > f.starting {
 			return v, now - f.starting - tick
 		}
-		for i, oneIn := range v.Orders.OneIn {
+		for i, route := range v.Orders.Routes {
+			oneIn := route.OneIn
 			for owed[i] += f.rates[i] * tick.Seconds(); oneIn > 0 && owed[i] >= float64(oneIn); owed[i] -= float64(oneIn) {
 				routes[i].Requests, routes[i].Waiting = routes[i].Requests+int(oneIn), min(routes[i].Waiting+1, 400)
 			}
@@ -201,7 +202,7 @@ func TestAFailureNamesTheFlagsThatWouldLetItPass(t *testing.T) {
 
 func TestNamesThatComeFromTheDataAreNamedByTheirParent(t *testing.T) {
 	f := &fleet{rates: []float64{500}, starting: time.Second, sample: func(_ int, tally *control.RouteTally) {
-		count(tally, fmt.Sprint("answer:prices.sku", tally.Compared), repeatable)
+		count(tally, fmt.Sprint("answer"+control.Within+":prices"+control.Within+".sku", tally.Compared), repeatable)
 	}}
 	if v, _ := f.run(f.watch()); !strings.HasSuffix(plain(v.Failed), "with --expect-change 'GET /r0/{id} answer:prices'") {
 		t.Errorf("the verdict is %q", plain(v.Failed))
@@ -225,7 +226,7 @@ func TestWhatIsExpectedOrNewIsNotCompared(t *testing.T) {
 	w := New(0, Config{Old: shop(1, 3), New: next, Expected: []string{"answer:build", "GET /r1/{other} status", "GET /r2/{id}", "signal:sales"}})
 	orders := w.Step(1, Facts{PerSecond: []float64{1, 1, 1}}).Orders
 	const common = "write:audit send:mail.Remind delay:mail.Remind cancel:mail.Remind answer:build"
-	if got, want := fmt.Sprint(orders.OneIn, orders.Expected), "[1 1 0] [["+common+"] ["+common+" status] ["+common+"]]"; got != want {
+	if got, want := fmt.Sprint(orders.Routes), "[{1 0s ["+common+"]} {1 0s ["+common+" status]} {0 0s ["+common+"]}]"; got != want {
 		t.Errorf("the orders are %s, and not %s", got, want)
 	}
 }
@@ -272,7 +273,7 @@ func TestANewLeaderDoesNotTakeItsIgnoranceForAnIdleProgram(t *testing.T) {
 	}
 }
 
-func TestTheWatchStandsStillWithoutRoomAndIsOverOnceItHasPassed(t *testing.T) {
+func TestTheWatchStandsStillWithoutReplicasAndIsOverOnceItHasPassed(t *testing.T) {
 	w, busy := New(0, Config{Old: shop(1, 1), New: shop(2, 1)}), []float64{1000}
 	tell := func(r control.RouteTally) {
 		w.Tell(1, control.MirrorTally{Version: 2, Elapsed: time.Second, Routes: []control.RouteTally{r}})
@@ -282,7 +283,7 @@ func TestTheWatchStandsStillWithoutRoomAndIsOverOnceItHasPassed(t *testing.T) {
 	w.Step(clock.Time(time.Hour), Facts{PerSecond: busy})
 	ready := Facts{PerSecond: busy, Runnable: true, Ready: true}
 	if w.Step(clock.Time(time.Hour+tick), ready).Waiting == "" {
-		t.Error("an overload has used up the time for copies")
+		t.Error("a lack of replicas has used up the time for copies")
 	}
 	for _, tally := range []control.RouteTally{{Requests: 1000, Compared: enough}, {Requests: 1000, Compared: enough, Repeating: 1}} {
 		tell(tally)
@@ -294,9 +295,7 @@ func TestTheWatchStandsStillWithoutRoomAndIsOverOnceItHasPassed(t *testing.T) {
 
 func TestACrashIsNamedAsOneAndNoFlagIsAdvised(t *testing.T) {
 	lost := func(samples int) control.RouteTally {
-		tally := control.RouteTally{Compared: 20}
-		count(&tally, control.NoAnswerField, control.FieldTally{Differed: 3 * samples, Samples: samples})
-		return tally
+		return control.RouteTally{Compared: 20 - samples, Faults: samples, Lost: control.FieldTally{Differed: 3 * samples, Samples: samples}}
 	}
 	w := New(0, Config{Old: shop(1, 2), New: shop(2, 2)})
 	w.Tell(1, control.MirrorTally{Version: 2, Routes: []control.RouteTally{lost(4), lost(19)}})

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/placewell/placewell/internal/base/field"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
 )
@@ -16,6 +17,7 @@ var errOnlyRequests = outcome.Refused("a copy of a request does no background wo
 // Client is the kv.Store of a copy in a process, and the Host of the calls that it makes. Once its stream has ended, it refuses everything.
 type Client struct {
 	wire    *wire
+	barred  []string
 	reading sync.Once
 	ended   chan struct{}
 	stopped atomic.Bool
@@ -25,9 +27,18 @@ type Client struct {
 	waiting map[uint64]chan message
 }
 
-// NewClient is given the handler's end of the stream of a Call.
-func NewClient(stream io.ReadWriter) *Client {
-	return &Client{wire: newWire(stream), ended: make(chan struct{}), waiting: map[uint64]chan message{}}
+// NewClient is given the handler's end of the stream of a Call, and what came with that. It returns the caller's own request too.
+func NewClient(stream io.ReadWriter, received []byte) (_ *Client, request []byte, _ error) {
+	c := &Client{wire: newWire(stream), ended: make(chan struct{}), waiting: map[uint64]chan message{}}
+	request, barred, ok := field.CutSuffix(received)
+	if !ok {
+		return nil, nil, field.ErrMalformed
+	}
+	in := field.Read(barred)
+	for in.More() {
+		c.barred = append(c.barred, string(in.Bytes()))
+	}
+	return c, request, in.End()
 }
 
 func (c *Client) read() {
@@ -103,6 +114,15 @@ func (c *Client) Stop(ctx context.Context, cause Cause) {
 	c.stopped.Store(true)
 	_, _ = c.ask(context.WithoutCancel(ctx), opStop, []byte(cause)) // If it fails, nobody awaits the copy's result.
 }
+
+// Vet implements Host.
+func (c *Client) Vet(ctx context.Context, key kv.Key, value []byte) error {
+	_, err := c.ask(ctx, opVet, append(key.Append(nil), value...))
+	return err
+}
+
+// Barred implements Host.
+func (c *Client) Barred() []string { return c.barred }
 
 // Stopped reports whether Stop has been called.
 func (c *Client) Stopped() bool { return c.stopped.Load() }

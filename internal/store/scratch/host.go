@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/placewell/placewell/internal/base/field"
@@ -23,6 +24,7 @@ const (
 	opWrite        // the same
 	opList         // a kv.Listing, answered by a kv.Page
 	opStop         // a Cause
+	opVet          // a key and a value
 )
 
 // The kinds of answer.
@@ -41,10 +43,20 @@ type Host interface {
 	List(ctx context.Context, from kv.Listing) (kv.Page, error)
 	// Stop says that the copy's result must not be compared.
 	Stop(ctx context.Context, cause Cause)
+	// Vet is asked before the program is given what a record holds, where nil is no record. It stops the copy unless that was committed within MaxAge.
+	Vet(ctx context.Context, key kv.Key, value []byte) error
+	// Barred names the modules in which the copy may not run, whatever its own version declares.
+	Barred() []string
 }
 
 // Call is conn.Call for a part of a copy. The handler must use NewClient.
 func Call(ctx context.Context, conn rpc.Coalescing, op uint16, request, reply []byte, host Host) ([]byte, error) {
+	size := len(request)
+	request = slices.Clip(request)
+	for _, module := range host.Barred() {
+		request = field.AppendBytes(request, module)
+	}
+	request = field.EndSuffix(request, size)
 	var stream rpc.Stream
 	if err := conn.Open(ctx, &stream, op, request, reply, false); err != nil {
 		return nil, err
@@ -94,6 +106,13 @@ func answer(ctx context.Context, host Host, m message) ([]byte, error) {
 	case opStop:
 		host.Stop(ctx, cmp.Or(Cause(m.body), Fault))
 		return nil, nil
+	case opVet:
+		in := field.Read(m.body)
+		key := kv.ReadKey(&in)
+		if in.Failed() {
+			return nil, field.ErrMalformed
+		}
+		return nil, host.Vet(ctx, key, in.Rest())
 	}
 	return nil, field.ErrMalformed
 }

@@ -7,10 +7,10 @@ package scratch
 
 import (
 	"context"
-	"errors"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/placewell/placewell/internal/store/kv"
 )
@@ -21,7 +21,13 @@ const (
 	maxReadBytes = 4 << 20
 )
 
-var errTooMuch = errors.New("it reads too much data")
+// MaxAge bounds how long ago a value that a copy is given was last the committed one, since a module may cache it.
+const MaxAge = 10 * time.Second
+
+const (
+	tooMuch Cause = "it reads too much data"
+	tooOld  Cause = "its copies would read data that is over 10 s old"
+)
 
 // A Source reads a real store. None of its reads takes a lock, and only a listing waits for one.
 type Source struct {
@@ -53,42 +59,58 @@ func ReadOnly(store kv.Store) Source {
 	}
 }
 
-// A Snapshot is the data from which all the copies of one request start. It is the real
+// A Snapshot is the data from which the copies of one request start. It is the real
 // data with the request's own writes undone. Each part is read once, when a copy first needs it.
 type Snapshot struct {
 	source Source
-	undo   Undo
+	undone undone
+	// arrived is the request's time, so no later than any of its writes.
+	arrived time.Time
 	// found maps what was asked for to a function that returns the answer.
 	found        sync.Map
 	reads, bytes atomic.Int64
 }
 
-// NewSnapshot is given the encoded Undo of a real request. If that failed, its takes and gives are taken not to have happened.
-func NewSnapshot(source Source, undo []byte, failed bool) *Snapshot {
-	s := &Snapshot{source: source}
-	if s.undo.Merge(undo); failed {
-		s.undo.added = nil
-	}
-	return s
+// NewSnapshot is given the encoded Undo of a real request, and when that arrived. If it was not done, its route's transaction did not commit.
+func NewSnapshot(source Source, undo []byte, arrived time.Time, done bool) *Snapshot {
+	return &Snapshot{source: source, undone: sumUp(undo, done), arrived: arrived}
+}
+
+// Gap says why the request's writes cannot be undone, or is "".
+func (s *Snapshot) Gap() Cause { return s.undone.gap }
+
+// dated is a value that was the committed one at some time, or later.
+type dated[T any] struct {
+	value T
+	at    time.Time
 }
 
 // once returns the first answer to a question, which is comparable.
-func once[T any](s *Snapshot, question any, read func() (answer T, bytes int, _ error)) (T, error) {
-	answer, _ := s.found.LoadOrStore(question, sync.OnceValues(func() (answer T, _ error) {
+func once[T any](s *Snapshot, question any, read func() (answer T, bytes int, _ error)) (dated[T], error) {
+	answer, _ := s.found.LoadOrStore(question, sync.OnceValues(func() (dated[T], error) {
 		if s.reads.Add(1) > maxReads || s.bytes.Load() > maxReadBytes {
-			return answer, errTooMuch
+			return dated[T]{}, tooMuch
 		}
+		began := time.Now()
 		answer, bytes, err := read()
 		s.bytes.Add(int64(bytes))
-		return answer, err
+		return dated[T]{answer, began}, err
 	}))
-	return answer.(func() (T, error))()
+	return answer.(func() (dated[T], error))()
+}
+
+// fresh is the only way by which a value of a snapshot reaches a copy.
+func fresh[T any](d dated[T], err error) (none T, _ error) {
+	if err == nil && time.Since(d.at) > MaxAge {
+		return none, tooOld
+	}
+	return d.value, err
 }
 
 // record returns nil if there is none.
-func (s *Snapshot) record(ctx context.Context, key kv.Key) ([]byte, error) {
-	if former := s.undo.records[key]; former != nil {
-		return former.value, nil
+func (s *Snapshot) record(ctx context.Context, key kv.Key) (dated[[]byte], error) {
+	if former, written := s.undone.records[key]; written {
+		return dated[[]byte]{former, s.arrived}, nil
 	}
 	return once(s, key, func() ([]byte, int, error) {
 		record, err := s.source.peek(ctx, key)
@@ -99,14 +121,17 @@ func (s *Snapshot) record(ctx context.Context, key kv.Key) ([]byte, error) {
 	})
 }
 
-func (s *Snapshot) quantity(ctx context.Context, key kv.Key) (int64, error) {
-	return once(s, key, func() (int64, int, error) {
-		_, most, err := s.source.count(ctx, key)
-		return min(max(most-s.undo.added[key], 0), kv.MaxQuantity), 0, err
+// A quantity has a counter's real bounds, and what its copies start from. That may never have been its value, so no module is told it.
+type quantity struct{ least, most, start int64 }
+
+func (s *Snapshot) quantity(ctx context.Context, key kv.Key) (dated[quantity], error) {
+	return once(s, key, func() (quantity, int, error) {
+		least, most, err := s.source.count(ctx, key)
+		return quantity{least, most, min(max(most-s.undone.added[key], 0), kv.MaxQuantity)}, 0, err
 	})
 }
 
-func (s *Snapshot) entries(ctx context.Context, from kv.Key, limit uint64) (kv.Answer, error) {
+func (s *Snapshot) entries(ctx context.Context, from kv.Key, limit uint64) (dated[kv.Answer], error) {
 	type question struct {
 		from  kv.Key
 		limit uint64
@@ -117,7 +142,7 @@ func (s *Snapshot) entries(ctx context.Context, from kv.Key, limit uint64) (kv.A
 	})
 }
 
-func (s *Snapshot) page(ctx context.Context, from kv.Listing) (kv.Page, error) {
+func (s *Snapshot) page(ctx context.Context, from kv.Listing) (dated[kv.Page], error) {
 	from = kv.Listing{From: from.From, Slot: from.Slot}
 	return once(s, from, func() (page kv.Page, bytes int, err error) {
 		page, err = s.source.list(ctx, from)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/placewell/placewell/internal/base/field"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/memory"
@@ -14,6 +15,8 @@ import (
 
 // A Cause is why a copy says nothing about its version. It is a whole clause, and has none of the program's data.
 type Cause string
+
+func (c Cause) Error() string { return string(c) }
 
 // The causes that are no property of the program.
 const (
@@ -23,28 +26,40 @@ const (
 	Lost Cause = "a process gave no answer"
 )
 
+// The causes for a copy that would be told something that was never committed. Its modules serve clients too, and may cache what they read.
+const (
+	readsOwnWrite Cause = "it reads what it has written"
+	readsCounter  Cause = "it depends on how much is in a counter that it changes"
+	listsWritten  Cause = "it lists a table to which it writes"
+)
+
 // ErrStopped is the error of whatever stops a copy.
 var ErrStopped = outcome.Refused("this copy of a request has been stopped")
 
 // Store is the Host of one copy.
 type Store struct {
-	from *Snapshot
-	rows *memory.Store
+	from   *Snapshot
+	rows   *memory.Store
+	barred []string
 
 	mu sync.Mutex
 	// used has each key that the copy has named, and a function that gives rows its first value.
 	used map[kv.Key]func() error
-	// written has the spaces to which it may have written.
+	// written has the spaces to which it may have written, and changed the counters.
 	written map[string]bool
+	changed map[kv.Key]bool
 	stopped Cause
 }
 
-// NewStore returns a store that has no writes yet.
-func (s *Snapshot) NewStore() *Store {
+// NewStore returns a store that has no writes yet, for a copy that may not run in the modules that are barred.
+func (s *Snapshot) NewStore(barred []string) *Store {
 	rows := memory.New()
 	rows.KeepsCommands = true // The sends and cancellations for a key are then one Change.
-	return &Store{from: s, rows: rows, used: map[kv.Key]func() error{}, written: map[string]bool{}}
+	return &Store{from: s, rows: rows, barred: barred, used: map[kv.Key]func() error{}, written: map[string]bool{}, changed: map[kv.Key]bool{}}
 }
+
+// Barred implements Host.
+func (s *Store) Barred() []string { return s.barred }
 
 // Stop implements Host.
 func (s *Store) Stop(_ context.Context, cause Cause) {
@@ -60,34 +75,32 @@ func (s *Store) Stopped() Cause {
 	return s.stopped
 }
 
-// stopFor stops the copy if a read of its snapshot has failed.
+// stopFor stops the copy, unless err is nil. Any error but a Cause is a Fault.
 func (s *Store) stopFor(ctx context.Context, err error) error {
-	switch {
-	case err == nil:
+	if err == nil {
 		return nil
-	case errors.Is(err, errTooMuch):
-		s.Stop(ctx, Cause(errTooMuch.Error()))
-	default:
-		s.Stop(ctx, Fault)
 	}
+	cause, _ := errors.AsType[Cause](err)
+	s.Stop(ctx, cmp.Or(cause, Fault))
 	return ErrStopped
 }
 
 // Do implements Host.
 func (s *Store) Do(ctx context.Context, r *kv.Request, reads bool) (answer kv.Answer, err error) {
 	if r.Step != nil && r.Step.Kind == kv.StepRange {
-		if err := s.mayList(r.Key.Space); err != nil {
-			return answer, err
+		if err = s.mayList(r.Key.Space); err == nil {
+			answer, err = fresh(s.from.entries(ctx, r.Key, r.Step.Number))
 		}
-		answer, err = s.from.entries(ctx, r.Key, r.Step.Number)
 		return answer, s.stopFor(ctx, err)
 	}
 	for _, key := range keysOf(r) {
 		if err := s.use(ctx, key, !reads); err != nil {
-			return answer, err
+			return answer, s.stopFor(ctx, err)
 		}
 	}
 	switch {
+	case r.Step != nil && r.Key.IsCounter():
+		return s.stepOnCounter(ctx, r)
 	case r.Step != nil:
 		return s.rows.Step(ctx, r.Write, *r.Step)
 	case reads:
@@ -114,16 +127,57 @@ func keysOf(r *kv.Request) []kv.Key {
 	return keys
 }
 
+// stepOnCounter tells a copy of a counter's bounds, or of a shortage, only what is true of the real one.
+func (s *Store) stepOnCounter(ctx context.Context, r *kv.Request) (answer kv.Answer, _ error) {
+	actual, err := fresh(s.from.quantity(ctx, r.Key))
+	if err != nil {
+		return answer, s.stopFor(ctx, err)
+	}
+	if r.Step.Kind == kv.StepCount {
+		s.mu.Lock()
+		changed := s.changed[r.Key]
+		s.mu.Unlock()
+		if changed || s.from.undone.added[r.Key] != 0 {
+			return answer, s.stopFor(ctx, readsCounter)
+		}
+		answer.Value = field.AppendUints(nil, uint64(actual.least), uint64(actual.most))
+		return answer, nil
+	}
+	answer, err = s.rows.Step(ctx, r.Write, *r.Step)
+	short := answer.Status != kv.OK
+	if len(r.Step.Riders) > 0 { // A rider that is not applied comes again by itself.
+		short = answer.Revision&1 == 0
+	}
+	if err == nil && r.Step.Kind == kv.StepTake && short && int64(r.Step.Number) <= actual.most {
+		return kv.Answer{}, s.stopFor(ctx, readsCounter)
+	}
+	return answer, err
+}
+
+// Vet implements Host.
+func (s *Store) Vet(ctx context.Context, key kv.Key, value []byte) error {
+	committed, err := fresh(s.from.record(ctx, key))
+	if err == nil && !bytes.Equal(value, committed) {
+		err = readsOwnWrite
+	}
+	return s.stopFor(ctx, err)
+}
+
 // use returns once rows has the key as the snapshot does, or as the copy has left it.
 func (s *Store) use(ctx context.Context, key kv.Key, writes bool) error {
-	if isLedger(key.Space) {
-		s.Stop(ctx, "it settles an idempotency key")
-		return ErrStopped
+	switch {
+	case isLedger(key.Space):
+		return Cause("it settles an idempotency key")
+	case s.from.undone.gap != "":
+		return s.from.undone.gap
 	}
 	s.mu.Lock()
 	s.written[key.Space] = s.written[key.Space] || writes
+	if writes && key.IsCounter() {
+		s.changed[key] = true
+	}
 	if s.used[key] == nil {
-		s.used[key] = sync.OnceValue(func() error { return s.stopFor(ctx, s.seed(ctx, key)) })
+		s.used[key] = sync.OnceValue(func() error { return s.seed(ctx, key) })
 	}
 	seeded := s.used[key]
 	s.mu.Unlock()
@@ -135,13 +189,13 @@ func (s *Store) seed(ctx context.Context, key kv.Key) error {
 		return nil
 	}
 	if key.IsCounter() {
-		quantity, err := s.from.quantity(ctx, key)
-		if err != nil || quantity == 0 {
+		quantity, err := fresh(s.from.quantity(ctx, key))
+		if err != nil || quantity.start == 0 {
 			return err
 		}
-		return kv.Txn{}.Give(ctx, s.rows, kv.Writer{}, key, quantity)
+		return kv.Txn{}.Give(ctx, s.rows, kv.Writer{}, key, quantity.start)
 	}
-	value, err := s.from.record(ctx, key)
+	value, err := fresh(s.from.record(ctx, key))
 	if err == nil && value != nil {
 		_, _, err = s.rows.Swap(ctx, kv.Write{Key: key, Value: value})
 	}
@@ -149,68 +203,28 @@ func (s *Store) seed(ctx context.Context, key kv.Key) error {
 }
 
 // List implements Host.
-func (s *Store) List(ctx context.Context, from kv.Listing) (kv.Page, error) {
-	if err := s.mayList(from.From.Space); err != nil {
-		return kv.Page{}, err
+func (s *Store) List(ctx context.Context, from kv.Listing) (page kv.Page, _ error) {
+	err := s.mayList(from.From.Space)
+	if err == nil {
+		page, err = fresh(s.from.page(ctx, from))
 	}
-	page, err := s.from.page(ctx, from)
 	return page, s.stopFor(ctx, err)
 }
 
-// mayList stops a copy that lists a table, or an index of one, to which it has written. A listing comes from the real store, and would lack the write.
+// mayList refuses a table, or an index of one, to which the copy or its request has written.
+// A listing comes from the real store, so it lacks the writes of the one and has those of the other.
 func (s *Store) mayList(space string) error {
+	if s.from.undone.gap != "" {
+		return s.from.undone.gap
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for table, written := range s.written {
-		if written && !kv.IsIndex(table) && (space == table || space == kv.IndexSpace(table)) {
-			s.stopped = cmp.Or(s.stopped, "it lists a table to which it has written")
-			return ErrStopped
+	for _, spaces := range []map[string]bool{s.written, s.from.undone.spaces} {
+		for table, written := range spaces {
+			if written && !kv.IsIndex(table) && (space == table || space == kv.IndexSpace(table)) {
+				return listsWritten
+			}
 		}
 	}
 	return nil
-}
-
-// A Change is what a copy would have done to one record, counter or task.
-type Change struct {
-	Key kv.Key
-	// Value is nil for a deleted record, and for a counter.
-	Value []byte
-	// Added is by how much a counter has risen.
-	Added int64
-}
-
-// Changes returns the committed writes of a copy that has ended, in no order. It leaves out the runtime's own, such as index entries.
-func (s *Store) Changes(ctx context.Context) (changes []Change, _ error) {
-	s.mu.Lock()
-	var keys []kv.Key
-	for key := range s.used {
-		if s.written[key.Space] && key.Space != kv.TxnSpace && !kv.IsIndex(key.Space) && !isRuntimes(key.Space) {
-			keys = append(keys, key)
-		}
-	}
-	s.mu.Unlock()
-	for _, key := range keys {
-		change, changed, err := s.change(ctx, key)
-		if err != nil {
-			return nil, err
-		}
-		if changed {
-			changes = append(changes, change)
-		}
-	}
-	return changes, nil
-}
-
-func (s *Store) change(ctx context.Context, key kv.Key) (_ Change, changed bool, _ error) {
-	if key.IsCounter() {
-		before, err1 := s.from.quantity(ctx, key)
-		after, _, err2 := kv.Txn{}.Count(ctx, s.rows, key)
-		return Change{Key: key, Added: after - before}, after != before, errors.Join(err1, err2)
-	}
-	after, err := kv.Peek(ctx, s.rows, key)
-	var before []byte
-	if err == nil && !isOwn(key) {
-		before, err = s.from.record(ctx, key)
-	}
-	return Change{Key: key, Value: after.Value}, !bytes.Equal(before, after.Value), err
 }

@@ -1,0 +1,7 @@
+package mirror
+
+import "github.com/placewell/placewell/internal/store/scratch"
+
+func (r Round) Partly() scratch.Cause { return r.partly }
+
+func (r Round) Hung() bool { return r.unanswered == statusHung }
