@@ -70,7 +70,7 @@ this host, since it is run here to list its modules.`,
 		if err != nil {
 			return err
 		}
-		d.Since = lastVersion(status) + 1
+		d.Since, d.RepeatedRollbacks = lastVersion(status)+1, new(status.RepeatedRollbacks)
 		platform, err := clusterPlatform(status.Machines)
 		if err != nil {
 			return err

@@ -77,7 +77,7 @@ func announceRollback(out io.Writer, r admin.Rollout, d admin.Deploy, before []a
 		fmt.Fprintf(out, "to restore those too: placewell rollback %d --with-settings\n", r.Restores)
 	}
 	for _, each := range before {
-		if each.Cut.IsZero() && each.State != admin.Dropped && !each.Rollback {
+		if each.Cut.IsZero() && each.State != admin.Dropped && !each.Rollback && (r.ID == d.ID || !each.Restart) {
 			fmt.Fprintf(out, "it drops version %d, which is %s\n", each.Version, each.State)
 		}
 	}

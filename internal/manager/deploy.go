@@ -99,7 +99,7 @@ func (r *leaderState) accept(ctx context.Context, request rollout.Request, d adm
 		return admin.Rollout{}, err
 	}
 	request.Note.Settings = r.changedSettings(request, &d.Release)
-	if next := r.state().DropLate(request, d.Since, time.Now()); next != nil {
+	if next := r.state().DropLate(request, d.Since, d.RepeatedRollbacks, time.Now()); next != nil {
 		if err := r.advance(next, nil); err != nil {
 			return admin.Rollout{}, err
 		}
@@ -257,7 +257,7 @@ func (r *leaderState) history() []admin.Rollout {
 			each.Build = state.BuildOf(each.Request)
 		}
 		history[i] = admin.Rollout{
-			ID: each.ID, Version: each.Version, Binary: each.Build.Binary, Rollback: each.Rollback,
+			ID: each.ID, Version: each.Version, Binary: each.Build.Binary, Rollback: each.Rollback, Restart: each.Restarts(),
 			Commit: each.Build.Commit, By: each.Note.By, Credential: each.Note.Credential, Message: each.Note.Message, Settings: each.Note.Settings,
 			SettingsPending: settingsPending(each), Verdict: each.Verdict, Evidence: each.Evidence, Undone: each.Undone,
 			State: each.Phase.String(), Reason: each.Reason, MaxHoldMS: each.MaxHold.Seconds() * 1000,

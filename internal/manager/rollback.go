@@ -70,10 +70,8 @@ func (r *leaderState) rollBack(ctx context.Context, request rollout.Request, d a
 	if a.repeats == 0 {
 		return r.submit(a.request, a.release)
 	}
-	if next := state.DropDeploys(a.repeats, time.Now()); next != state {
-		if err := r.advance(next, nil); err != nil {
-			return admin.Rollout{}, err
-		}
+	if err := r.advance(state.Repeat(a.repeats, time.Now()), nil); err != nil {
+		return admin.Rollout{}, err
 	}
 	return r.describe(a.repeats)
 }

@@ -76,3 +76,18 @@ func TestARollbackDropsADeployThatBeganBeforeIt(t *testing.T) {
 		c.allAdmit(5)
 	})
 }
+
+func TestARepeatedRollbackDropsADeployThatBeganBeforeIt(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c := startCluster(t, 1, 2, shortLease)
+		c.deploy("b1", build(3, ""))
+		c.deploy("b2", build(3, ""))
+		must(c.Rollback(t.Context(), admin.Deploy{}, nil))(t)
+		d := build(3, "")
+		d.Since, d.RepeatedRollbacks = 4, new(c.status().RepeatedRollbacks)
+		c.equal(must(c.Rollback(t.Context(), admin.Deploy{}, nil))(t).Version, 3)
+		c.equal(c.deploy("b3", d).Reason, "overtaken by a rollback, version 3")
+		d.Since, d.RepeatedRollbacks = 5, new(c.status().RepeatedRollbacks)
+		c.equal(c.deploy("b3", d).State, admin.Done)
+	})
+}

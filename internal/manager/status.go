@@ -22,7 +22,7 @@ func (r *leaderState) status(context.Context, struct{}) (admin.Status, error) {
 	state, placers := r.running()
 	status := admin.Status{
 		Leader: r.Address, Serving: state.Serving.Version, Managers: r.replicas(), Stores: r.stores.Map(),
-		Controls: *r.controls.Load(), Rollouts: r.history(), ModuleStarts: r.oldMoves.Load(),
+		Controls: *r.controls.Load(), Rollouts: r.history(), RepeatedRollbacks: r.state().Repeats, ModuleStarts: r.oldMoves.Load(),
 		Store: r.stores.Health(), Servers: r.healer.servers(), LeaderSince: r.began, Withheld: r.evacuation.Load().Withheld,
 	}
 	status.Tasks = r.stores.Backlogs()

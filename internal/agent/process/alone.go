@@ -10,6 +10,8 @@ import (
 
 	"github.com/placewell/placewell/internal/agent/decl"
 	"github.com/placewell/placewell/internal/agent/onebox"
+	"github.com/placewell/placewell/internal/agent/settings"
+	"github.com/placewell/placewell/internal/cluster/control"
 )
 
 const (
@@ -20,6 +22,11 @@ const (
 
 // serveAlone serves the whole program in this process.
 func serveAlone(ctx context.Context, program *decl.Program) error {
+	// Only this file is as its author wrote it. A deploy's has the secrets filled in, and their values may be any text.
+	text, _ := os.ReadFile(cmp.Or(os.Getenv(control.ConfigEnv), defaultSettings)) // readSettings reports an error.
+	if err := settings.CheckReferences(text); err != nil {
+		return fmt.Errorf("settings: %w", err)
+	}
 	values, err := readSettings(program, defaultSettings)
 	if err != nil {
 		return err

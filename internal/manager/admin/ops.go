@@ -84,6 +84,8 @@ type Deploy struct {
 	// Since, if set, is the next version number as it was when the command began. A rollback from that number on
 	// drops the deploy, as it would have had the deploy arrived at once. A manager of v0.9.0 drops only those that have arrived.
 	Since uint64 `cbor:",omitempty"`
+	// RepeatedRollbacks, if set, is that of the Status when the command began. A later repeat drops the deploy too.
+	RepeatedRollbacks *uint64 `cbor:",omitempty"`
 	// To, if set, is the version whose build a rollback restores.
 	To uint64
 	// WithSettings makes a rollback to another binary restore that version's settings too.

@@ -45,6 +45,8 @@ type Status struct {
 	// Rollouts holds the latest, oldest first.
 	Rollouts []Rollout `json:"rollouts"`
 	Routes   []Route   `json:"routes"`
+	// RepeatedRollbacks counts the rollback commands that started nothing new.
+	RepeatedRollbacks uint64 `json:"repeated_rollbacks,omitempty"`
 	// TurnedAway counts the requests that were lately refused before they had a route.
 	TurnedAway uint64 `json:"turned_away,omitempty"`
 	// Tasks has the kinds that the serving version declares, and any others of which some are stored.
@@ -195,6 +197,8 @@ type Rollout struct {
 	// Binary is the executable's SHA-256.
 	Binary   string `json:"binary"`
 	Rollback bool   `json:"rollback,omitempty"`
+	// Restart says that it only runs the serving build again, for a secret or after a restore.
+	Restart bool `json:"restart,omitempty"`
 	// Restores is the version that first ran the build which a rollback restores.
 	Restores uint64 `json:"restores,omitempty"`
 	Commit   string `json:"commit,omitempty"`

@@ -16,7 +16,7 @@ func TestARollbackIsRememberedThroughARestore(t *testing.T) {
 		if restarting.Undoing().Version != 3 || n.state.Undoing().Version != 3 {
 			t.Error("a second rollback would go further back")
 		}
-		if restarting.DropDeploys(3, time.Now()) != restarting {
+		if restarting.Repeat(3, time.Now()).Active().Version != restarting.Active().Version {
 			t.Error("a second rollback would leave nothing serving")
 		}
 	}

@@ -121,10 +121,10 @@ func (s *State) OpenWithin(rollback Rollout) time.Duration {
 	return openMargin + 2*longest
 }
 
-// DropDeploys drops every deploy that has not been cut to, for a rollback that is given again.
-// It returns s if there is none. A restart stays, since no other version would bring its secrets.
-func (s *State) DropDeploys(rollback control.Version, wall time.Time) *State {
-	next := s
+// Repeat records that a rollback was given again, and drops every deploy that has not been cut to.
+// A restart stays, since no other version would bring its secrets.
+func (s *State) Repeat(rollback control.Version, wall time.Time) *State {
+	next := s.edit(0, func(s *State, _ *Rollout) { s.Repeats, s.Repeated = s.Repeats+1, rollback })
 	for _, r := range s.Rollouts {
 		if r.Phase < Draining && !r.Rollback && !r.Restarts() {
 			next = next.drop(r.Version, overtakenBy(rollback), wall)
@@ -133,18 +133,24 @@ func (s *State) DropDeploys(rollback control.Version, wall time.Time) *State {
 	return next
 }
 
-// DropLate records as dropped a deploy whose command began before a rollback, and that has arrived only after it. Since
-// is the version that was next when the command began, or 0. It returns nil if there has been no such rollback.
-func (s *State) DropLate(deploy Request, since control.Version, wall time.Time) *State {
-	rollback := s.find(func(r Rollout) bool { return r.Rollback && r.Version >= since })
-	if since == 0 || rollback.Version == 0 {
+// DropLate records as dropped a deploy whose command began before a rollback, and that has arrived only after it. Since is the version
+// that was next when the command began, or 0, and repeats is what Repeats was then, or nil. It returns nil if there has been no such rollback.
+func (s *State) DropLate(deploy Request, since control.Version, repeats *uint64, wall time.Time) *State {
+	var rollback control.Version
+	if since != 0 {
+		rollback = s.find(func(r Rollout) bool { return r.Rollback && r.Version >= since }).Version
+	}
+	if repeats != nil && s.Repeats > *repeats {
+		rollback = cmp.Or(rollback, s.Repeated)
+	}
+	if rollback == 0 {
 		return nil
 	}
 	return s.edit(0, func(s *State, _ *Rollout) {
 		s.Last++
 		deploy.Build.Origin = s.Last
 		late := Rollout{Request: deploy, Version: s.Last, Requested: wall}
-		late.end(Dropped, overtakenBy(rollback.Version), wall)
+		late.end(Dropped, overtakenBy(rollback), wall)
 		s.Rollouts = append(s.Rollouts, late)
 	})
 }

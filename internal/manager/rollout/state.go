@@ -163,6 +163,10 @@ type State struct {
 	// Restored is set from a Restart until the next cut. Serving then stands for
 	// whatever ran last, and is neither run nor admitted.
 	Restored bool
+	// Repeats counts the rollback commands that only repeated a rollback, and Repeated is the last such rollback.
+	// A manager of v0.9.0 drops both, and then lets through a deploy that was still being built.
+	Repeats  uint64          `cbor:",omitempty"`
+	Repeated control.Version `cbor:",omitempty"`
 	// Earlier holds the other builds that have served, which a rollback can restore, latest last.
 	Earlier []Build
 	// Rollouts is in order of version.
