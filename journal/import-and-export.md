@@ -21,7 +21,8 @@ An import writes as a holder, as a run of a job does. The command dismisses the 
 A killed command dismisses nobody, so each permit names its table, and the next import of that table dismisses all that it finds. One record of the table's last holder, as jobs have, would make two imports at once dismiss each other for ever.
 With the permits, an import that still runs repeats one batch under a new holder.
 
-The cost is one read of the permit for each write, all from one shard, and the writes of unchanged lines.
+The cost is one read of the permit for each write, all from one shard, and the writes of unchanged lines. On three cores of a crowded host, in one run each, 100,000 small records took
+7.4 s against 7.9 s before, and the same file again took 9.2 s against 8.8 s. That is within the noise there, and the cost was not measured on a real network.
 
 ## An exact export
 

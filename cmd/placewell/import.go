@@ -31,7 +31,7 @@ const (
 	// A batch ends at importLines, or once it has importBytes.
 	importLines, importBytes = 4096, 1 << 20
 	// longestLine has room for the largest record, however much longer JSON makes it.
-	longestLine = 16 * kv.MaxValue
+	longestLine = 24 * kv.MaxValue
 	// badLinesShown is how many bad lines end the check.
 	badLinesShown = 10
 	// importPatience is how long a batch is tried, as across a deploy or a shard's election.

@@ -10,6 +10,10 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/manage"
+	"github.com/placewell/placewell/internal/transport/pki"
+	"github.com/placewell/placewell/internal/transport/rpc"
 	"github.com/placewell/placewell/internal/trial/local"
 )
 
@@ -28,8 +32,13 @@ func TestAFieldThatIsAddedAgainOutlivesOldRequestsAndRollbacks(t *testing.T) {
 	r.says(r.deploy(r.binary("nophone"), "--erase", "contacts:Fax"), "no removed field Fax")
 	must.Eventually(t, "the window closes", func() bool { return r.deploy(r.binary("nophone"), "--erase", "contacts:Phone") == nil })
 	must.Eventually(t, "the sweep ends", func() bool { return r.deploy(r.binary("old"), "--dry-run") == nil })
-	if exported := r.ok("export", "contacts"); strings.Contains(exported, "removed") {
-		t.Errorf("the store still has the phone: %s", exported)
+	// No command shows an erased value, so only the store itself can say whether that is gone.
+	store := manage.NewClient(&rpc.Dialer{Credential: must.Have(r.authority().Issue(pki.Process, "test"))(t)}, 1)
+	defer store.Close()
+	store.SetMap(r.status().Stores)
+	stored := string(must.Have(store.Get(t.Context(), kv.Key{Space: "contacts", Name: "k"}))(t).Value)
+	if strings.Contains(stored, "removed") || !strings.Contains(stored, "first") {
+		t.Errorf("after the sweep, the store has %q", stored)
 	}
 
 	// The old request writes only once the new version has stored the phone.
