@@ -91,6 +91,8 @@ All but the last of these checks were written by the model that wrote the code.
 - Random programs in each layout must give the results of a plain model. That found [a write that was made twice](bugs/deferred-write-made-twice.md).
 - The audit's record of requests passes through kills, pauses, cuts and moves on both engines, and catches the sabotage `commit-misses-a-receipt`. At first it missed that, since only 1% of its transactions
   had a write beside the commit, and those writes were gives, which fail only in a fault. It now has takes that fall short there.
+  It still missed that sabotage once. A count in six short runs found that only 1 to 3 of about 1,900 transactions were keyed, posted, and refused by the other shard alone. At 1.8 a run, about one run in six has none.
+  So `.ci/sabotage` now uses `TestNoClientIsToldOfACommitWhoseDeferredTakeFallsShort`, which tries every fate of both legs on a simulated clock.
 - Another model ran about 120,000 random transactions on real processes against an exact model, through faults, a rollout and restores, and found nothing. An old reproduction found [locks that were kept](bugs/commit-in-doubt-keeps-locks.md).
 
 ## What stands in the way
