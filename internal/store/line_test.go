@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,8 @@ import (
 func (s subject) testLines(t *testing.T) {
 	t.Run("rivals run each line in order", s.testRivalsOnLines)
 	t.Run("a long line is cancelled whole", s.testLongLine)
+	t.Run("cancelled tasks are neither listed nor counted", s.testCancelledTasksAreHidden)
+	t.Run("a commit cancels a line of large tasks many times", s.testManyCancellations)
 	t.Run("a scan finds what a commit has sent", s.testScanOfLines)
 	t.Run("malformed commands are refused", s.testMalformedCommands)
 }
@@ -112,6 +115,57 @@ func (s subject) testLongLine(t *testing.T) {
 	if b := must.Have(queue.Survey(ctx, s, "long", time.Now()))(t); b.Running != 1 || b.Waiting != 1 {
 		t.Errorf("the backlog is %+v", b)
 	}
+}
+
+func (s subject) testCancelledTasksAreHidden(t *testing.T) {
+	const kind = "hidden"
+	ctx, waiting := t.Context(), queue.Selection{Kind: kind, State: queue.Waiting}
+	must.Pass(t, enqueue(ctx, s, sending(kind, "running", 0, 4)))
+	claimAll(t, s, kind, anyTime(), 1)
+	for first := 0; first < 1300; first += kv.MaxLineCommands {
+		must.Pass(t, enqueue(ctx, s, sending(kind, "long", first, kv.MaxLineCommands)))
+	}
+	for i, key := range []string{"running", "long"} {
+		must.Pass(t, queue.Command(ctx, s, kv.Writer{}, kv.LineOf(queue.SpacePrefix+kind, key), kv.LineCommand{}))
+		must.Pass(t, enqueue(ctx, s, sending(kind, key, 5000+i, 1)))
+	}
+	var listed []string
+	must.Pass(t, waiting.Each(ctx, s, func(task queue.Task) bool {
+		listed = append(listed, string(task.Value))
+		return true
+	}))
+	if slices.Sort(listed); !slices.Equal(listed, []string{"5000", "5001"}) {
+		t.Errorf("%d tasks are listed, the first being %v", len(listed), listed[:min(len(listed), 3)])
+	}
+	if b := must.Have(queue.Survey(ctx, s, kind, time.UnixMicro(1)))(t); b.Running != 1 || b.Waiting != 2 || b.Due != 0 {
+		t.Errorf("the backlog is %+v", b)
+	}
+	must.Have(waiting.Drop(ctx, s))(t)
+	must.Have(queue.Selection{Kind: kind, State: queue.Running}.Drop(ctx, s))(t)
+	if must.Have(queue.Any(ctx, s, kind))(t) {
+		t.Error("a drop has left cancelled tasks, which would hold up a deploy")
+	}
+}
+
+func (s subject) testManyCancellations(t *testing.T) {
+	ctx, line := t.Context(), kv.LineOf(queue.SpacePrefix+"large", "key")
+	for first := 0; first < 800; first += 8 {
+		var commands []byte
+		for n := range 8 {
+			task := queue.Task{Space: line.Space, State: queue.Waiting, Time: 1, ID: line.ID(fmt.Sprint(first + n))}
+			commands = kv.LineCommand{Key: "key", Name: task.Key().Unpinned(), Value: make([]byte, 60_000)}.Append(commands)
+		}
+		must.Pass(t, kv.Enqueue(ctx, s, kv.Writer{}, line.CommandKey(), commands))
+	}
+	txn, w := kv.NewTxn(0, 7102), kv.Write{Key: line.CommandKey(), Always: true, Value: bytes.Repeat(kv.LineCommand{}.Append(nil), kv.MaxLineCommands)}
+	must.Pass(t, txn.Begin(ctx, s, kv.Writer{}))
+	_, _, _, err := txn.Swap(ctx, s, w)
+	must.Pass(t, err)
+	must.Pass(t, txn.Commit(ctx, s, kv.Decision{Keys: []kv.Key{w.Key}}))
+	must.Pass(t, queue.EachWithKey(ctx, s, "large", "key", func(task queue.Task) bool {
+		t.Errorf("task %s is left", task.ID)
+		return false
+	}))
 }
 
 // A sweep that passed over such a task would leave its argument in a schema that no build reads.

@@ -25,6 +25,8 @@ type QueueRange struct {
 	Limit    int
 	// EverySlot makes a read give the range of each slot that the shard serves, and Values makes it give more than names.
 	EverySlot, Values bool
+	// Live makes a read leave out the cancelled tasks that have yet to be deleted, unless one is running. Only a shard that can have lines takes it.
+	Live bool
 	// Prefix replaces as many bytes at the front of each name that is claimed.
 	Prefix string
 }
@@ -32,14 +34,14 @@ type QueueRange struct {
 // Append appends the encoding of r.
 func (r QueueRange) Append(buf []byte) []byte {
 	buf = field.AppendBytes(field.AppendBytes(field.AppendBytes(buf, r.From), r.To), r.Prefix)
-	return field.AppendUints(buf, uint64(r.Limit), field.Flags(r.EverySlot, r.Values))
+	return field.AppendUints(buf, uint64(r.Limit), field.Flags(r.EverySlot, r.Values, r.Live))
 }
 
 // ParseQueueRange reverses Append.
 func ParseQueueRange(b []byte) (QueueRange, error) {
 	in := field.Read(b)
 	r := QueueRange{From: string(in.Bytes()), To: string(in.Bytes()), Prefix: string(in.Bytes()), Limit: in.Int(MaxQueueRange)}
-	in.Flags(&r.EverySlot, &r.Values)
+	in.Flags(&r.EverySlot, &r.Values, &r.Live)
 	return r, in.End()
 }
 

@@ -12,6 +12,11 @@ const MaxKey = kv.MaxName
 // Line returns the line of t, if it has a key.
 func (t *Task) Line() (kv.Line, bool) { return kv.LineOfID(t.Space, t.ID) }
 
+func hasKey(t Task) bool {
+	_, keyed := t.Line()
+	return keyed
+}
+
 // KeyOf returns the key of a task, or "" if it has none or its line has ended.
 func KeyOf(ctx context.Context, store kv.Store, t *Task) (string, error) {
 	line, keyed := t.Line()

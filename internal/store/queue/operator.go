@@ -87,6 +87,7 @@ func Survey(ctx context.Context, store kv.Store, kind string, today time.Time) (
 	// A process takes a lost attempt back within seconds. One that is left for a minute waits for a process, as due tasks do.
 	abandoned := kv.InstantOf(today.Add(-time.Minute))
 	count := func(n *Count, state State, r kv.QueueRange) error {
+		r.Live = true
 		return each(ctx, store, kind, state, r, func(t Task) bool {
 			if n == &b.Due {
 				b.LateSeconds = max(b.LateSeconds, today.Sub(t.Time.Time()).Seconds())

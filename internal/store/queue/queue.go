@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/field"
@@ -95,11 +96,15 @@ func LookNow(ctx context.Context, store kv.Store, slot int) (Page, error) {
 
 // walk visits the tasks of a range of head's slot, until visit returns false.
 func walk(ctx context.Context, store kv.Store, head *Task, r kv.QueueRange, visit func(Task) bool) error {
-	r.Limit = kv.MaxQueueRange
-	for {
+	live := r.Live
+	for r.Limit, r.Live = kv.MaxQueueRange, false; ; {
 		page, err := read(ctx, store, head.Space, head.Slot, r)
 		if len(page.Tasks) == 0 {
 			return err
+		}
+		if live && !r.Live && slices.ContainsFunc(page.Tasks, hasKey) { // Only that shows that the shard's release knows of lines.
+			r.Live = true
+			continue
 		}
 		for _, t := range page.Tasks {
 			if !visit(t) {

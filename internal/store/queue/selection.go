@@ -28,6 +28,8 @@ type Selection struct {
 	Kind  string
 	State State
 	IDs   []string
+	// cancelledToo also selects the tasks that are cancelled and still stored.
+	cancelledToo bool
 }
 
 // A source visits the selected tasks that are stored in one state, until visit returns false.
@@ -40,7 +42,7 @@ func (s Selection) sources(ctx context.Context, store kv.Store) ([]source, error
 	}
 	from := func(state State, last kv.Instant, selects func(*Task) bool) source {
 		stored := until(state, last)
-		stored.Values = true
+		stored.Values, stored.Live = true, !s.cancelledToo
 		return func(visit func(Task) bool) error {
 			return each(ctx, store, s.Kind, state, stored, func(t Task) bool {
 				return t.Time > last || !selects(&t) || len(s.IDs) > 0 && !slices.Contains(s.IDs, t.ID) || visit(t)
@@ -121,6 +123,7 @@ func (s Selection) Each(ctx context.Context, store kv.Store, visit func(Task) bo
 
 // Drop deletes the selected tasks, and returns how many it found.
 func (s Selection) Drop(ctx context.Context, store kv.Store) (int, error) {
+	s.cancelledToo = true // Only a process that runs their kind would delete them all.
 	return s.apply(ctx, store, func(Task) bool { return false }, func(t Task) (found bool, err error) {
 		for t.Revision != 0 && !found && err == nil { // A sweep may rewrite it meanwhile.
 			t.Record, found, err = store.Swap(ctx, kv.Write{Key: t.Key(), If: t.Revision, Delete: true})

@@ -152,7 +152,7 @@ func (b *Batch) write(r *kv.Request, s *session) kv.Answer {
 		return kv.Answer{Status: kv.Blocked}
 	case !r.Matches(current) && (!r.Follows(current) || !s.wrote(current.Revision)):
 		return lost(r, b.record(old))
-	case b.full && !r.Delete && r.Key != kv.CursorSecret:
+	case b.lacksRoomFor(&r.Write) && r.Key != kv.CursorSecret:
 		return kv.Answer{Status: kv.Full}
 	}
 	b.noteUse(key)

@@ -62,7 +62,7 @@ func (b *Batch) fits(t kv.Txn, r *kv.Rider) bool {
 		return false
 	case r.Kind == kv.StepCheck:
 		return b.readHolds(t, r.Key, r.Number)
-	case b.isBarred(t, slot), b.full && !r.Delete:
+	case b.isBarred(t, slot), b.lacksRoomFor(&r.Write):
 		return false
 	case b.waitsForHead(kv.Txn{}, &r.Write):
 		return false

@@ -97,7 +97,7 @@ func (b *Batch) intend(r *kv.Request) kv.Answer {
 	case !r.Matches(answer.Record):
 		answer.Status = cmp.Or(status, kv.Lost)
 		return answer
-	case b.full && !r.Delete:
+	case b.lacksRoomFor(&r.Write):
 		return kv.Answer{Status: kv.Full}
 	default:
 		var next stored

@@ -88,6 +88,15 @@ func (v *View) cancelledBy(w *kv.Write) *line {
 	return nil
 }
 
+// lacksRoomFor reports whether a full disk refuses a write. Deletions and cancellations make room.
+func (b *Batch) lacksRoomFor(w *kv.Write) bool {
+	if !b.full || w.Delete {
+		return false
+	}
+	name, commanded := w.Key.CommandedLine()
+	return !commanded || slices.ContainsFunc(b.commands(name, w.Value), func(c kv.LineCommand) bool { return !c.Cancels() })
+}
+
 // waitsForHead reports whether a write would cancel a task that another transaction than t has locked, as an atomic attempt does.
 func (v *View) waitsForHead(t kv.Txn, w *kv.Write) bool {
 	l := v.cancelledBy(w)
@@ -126,6 +135,7 @@ func (b *Batch) carryOut(name kv.Line, encoded []byte) {
 		b.Freed = append(b.Freed, l.head())
 	}
 	l.Canceller = nil
+	purging := false // The head is a cancelled task, and its claim goes on. A request has room to delete only one page.
 	for _, c := range b.commands(name, encoded) {
 		switch {
 		case !c.Cancels() && l.Head == "":
@@ -136,8 +146,9 @@ func (b *Batch) carryOut(name kv.Line, encoded []byte) {
 			l.Last++
 			b.putTask(l.Parked(l.Last, c.Name), c.Value, nil)
 		case l.Head != "":
-			if l.Cancelled = l.Last; l.Head[0] != kv.RunningState {
+			if l.Cancelled = l.Last; l.Head[0] != kv.RunningState && !purging {
 				b.dropHead(l)
+				purging = l.Head != ""
 			}
 		}
 	}

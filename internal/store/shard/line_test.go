@@ -237,3 +237,29 @@ func TestALineMatchesAModelAndLeavesNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestAFullDiskTakesACancellationAndNoSend(t *testing.T) {
+	t.Parallel()
+	task := queue.Task{Space: testLine.Space, State: queue.Waiting, Time: 1, ID: testLine.ID("a")}
+	send := kv.Write{Key: testLine.CommandKey(), Always: true, Value: kv.LineCommand{Name: task.Key().Unpinned()}.Append(nil)}
+	cancel, both := send, send
+	cancel.Value = kv.LineCommand{}.Append(nil)
+	both.Value = slices.Concat(cancel.Value, send.Value)
+	for name, step := range map[string]func(kv.Write) kv.Step{
+		"by itself":        func(kv.Write) kv.Step { return kv.Step{Kind: kv.StepEnqueue} },
+		"in a transaction": func(kv.Write) kv.Step { return kv.Step{Kind: kv.StepSwap, Txn: kv.Txn{ID: 1}} },
+		"deferred": func(w kv.Write) kv.Step {
+			return kv.Step{Kind: kv.StepApply, Txn: kv.Txn{ID: 1}, Riders: []kv.Rider{{Kind: kv.StepSwap, Write: w}}}
+		},
+	} {
+		s := newStepper(t)
+		s.step(send, kv.Step{Kind: kv.StepEnqueue})
+		s.full = true
+		if s.step(send, step(send)).Status == kv.OK || s.step(both, step(both)).Status == kv.OK {
+			t.Errorf("%s, a task was sent", name)
+		}
+		if status := s.step(cancel, step(cancel)).Status; status != kv.OK {
+			t.Errorf("%s, a cancellation got the status %d", name, status)
+		}
+	}
+}

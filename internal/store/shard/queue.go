@@ -2,8 +2,10 @@ package shard
 
 import (
 	"math"
+	"slices"
 
 	"github.com/placewell/placewell/internal/base/field"
+	"github.com/placewell/placewell/internal/store/engine"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
@@ -39,8 +41,14 @@ func (v *View) walkQueue(space string, slot int, r kv.QueueRange, visit func(kv.
 	r.From = max(r.From, string(v.stored(frontKey(kv.Pin(space, slot, r.From))).value))
 	for from, to := recordKey(kv.Pin(space, slot, r.From)), recordKey(kv.Pin(space, slot, r.To)); from < to; {
 		rows, size := v.scan(from, to, r.Limit), 0
+		if r.Live {
+			v.fetchLines(rows)
+		}
 		for _, row := range rows {
-			from, size = row.Key+"\x00", size+len(row.Value)
+			if size += len(row.Value); row.Key < from {
+				continue
+			}
+			from = row.Key + "\x00"
 			if changed, has := v.rows[row.Key]; has {
 				row.Value = changed
 			}
@@ -48,6 +56,12 @@ func (v *View) walkQueue(space string, slot int, r kv.QueueRange, visit func(kv.
 			key, err := splitKey(row.Key)
 			v.check(row.Key, err)
 			v.check(row.Key, s.parse(row.Value))
+			if r.Live {
+				if next, cancelled := v.skipCancelled(key); cancelled {
+					from = max(from, next)
+					continue
+				}
+			}
 			if s.revision != 0 && !visit(key, s) {
 				return
 			}
@@ -56,6 +70,37 @@ func (v *View) walkQueue(space string, slot int, r kv.QueueRange, visit func(kv.
 			return
 		}
 	}
+}
+
+// lineOf returns the line of a task, parked or not, if it has a key.
+func lineOf(task kv.Key) (kv.Line, bool) {
+	_, name := task.Unparked()
+	return kv.Pin(task.Space, task.Slot(), name).HeadedLine()
+}
+
+// fetchLines reads the states of the lines of some tasks in one trip.
+func (v *View) fetchLines(tasks []engine.Row) {
+	var states []string
+	for _, row := range tasks {
+		key, _ := splitKey(row.Key) // The walk reports any error.
+		if name, keyed := lineOf(key); keyed {
+			states = append(states, recordKey(name.StateKey()))
+		}
+	}
+	v.fetch(slices.Compact(states))
+}
+
+// skipCancelled reports whether a task is cancelled and not running. If it is parked, so are all the rows before next.
+func (v *View) skipCancelled(task kv.Key) (next string, cancelled bool) {
+	name, keyed := lineOf(task)
+	if !keyed {
+		return "", false
+	}
+	l := v.line(name)
+	if position, _ := task.Unparked(); position != 0 {
+		return recordKey(l.Parked(l.Cancelled+1, "")), position <= l.Cancelled
+	}
+	return "", l.Head == task.Unpinned() && l.HeadCancelled() && l.Head[0] != kv.RunningState
 }
 
 // locksInQueues returns a page of the locks on a space's records, as kv.ClearQueues describes.
