@@ -3,6 +3,7 @@ package placewell
 import (
 	"context"
 	"reflect"
+	"runtime"
 
 	"github.com/placewell/placewell/internal/agent/decl"
 )
@@ -22,6 +23,7 @@ func Define[T any](name string, open func(context.Context) (T, error), options .
 	m := &decl.Module{Type: reflect.TypeFor[T]()}
 	m.Name = name
 	m.Owns(open)
+	m.Bare = isNew(open)
 	m.Open = func(ctx context.Context, _ any) (any, error) { return open(ctx) }
 	for _, option := range options {
 		option.apply(m)
@@ -31,6 +33,12 @@ func Define[T any](name string, open func(context.Context) (T, error), options .
 
 // New is the open function of a module whose value needs no setting up.
 func New[T any](context.Context) (*T, error) { return new(T), nil }
+
+// isNew reports whether open is an instance of New. All of those have one name.
+func isNew(open any) bool {
+	name := func(function any) string { return runtime.FuncForPC(reflect.ValueOf(function).Pointer()).Name() }
+	return name(open) == name(New[struct{}])
+}
 
 // DefineWith is Define for a module with settings or secrets. C is a struct,
 // read from the table with the module's name in the version's TOML file. If *C

@@ -28,19 +28,21 @@ Any other pass copies the stored bytes. The types of `net/netip`, `net/url`, two
 
 ## Which module uses a table?
 
-A table is a package's variable, and nothing declares its users. The options were argued, and only the last was built.
+A table is a package's variable, and nothing declares its users. The options were argued, and only the last two were built.
 
 | Option | Result |
 | --- | --- |
 | A declaration | It is exact, but a new feature, and every program with a conversion would be refused until it had one. |
 | Only a process with all the modules | A program with an `Isolated` module has none. |
-| Remember the users in the managers' log | A cold table would never wait. But a build that moves a table to another module would have it swept by the old one, which is the very bug. |
-| **Each process goes by what it has seen in its own life** | Chosen. It needs no stored state, and cannot be out of date. |
+| Remember the users by name, from build to build | A cold table would never wait. But a build that moves a table to another module would have it swept by the old one, which is the very bug. |
+| Each process goes by what it has seen in its own life | Built first. `TestWindowClosesAndSweepFinishes` then waited for good, since it restarts every member and sends no request. |
+| **The managers remember what any process of the same binary has seen** | Chosen. It cannot be out of date, and outlasts a restart, a change of settings and `deploy --again`. |
 
 A process reports the tables that its open modules have written or read. The manager gives each sweep to the best, and prefers a writer, since a reader may never look at the field. The process checks again for itself.
+A process is also fit if it lacks only modules that are opened by `placewell.New`, since those set nothing up. Without that, an idle program with one `Isolated` module waited.
 If none is fit, the usual sweeper does what needs no code, and raises a notice after ten seconds.
 
-**The cost.** Where no process has all the modules, a table that the serving version has not touched is not converted until a module uses it. A `Check` that reads it is enough. The first `List` of a waiting index starts its fill.
+**The cost.** Where no process has all the modules that set something up, a table that the serving binary has never touched is not converted until a module uses it. A `Check` that reads it is enough. The first `List` of a waiting index starts its fill.
 A `Put` of such a table in a transaction takes a round trip of its own, as it did in v0.8.0. Neither cost was measured.
 
 **What it assumes.** Every module that reads or writes a table can run its code, which the manual now says. A build of v0.9.0 reports no users and sweeps as it did.

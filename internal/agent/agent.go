@@ -187,6 +187,7 @@ func New(config Config) *Agent {
 func (a *Agent) Apply(orders control.VersionOrders) {
 	// The policy comes first, since it says how a write may be made.
 	a.session.SetPolicy(orders.Data)
+	a.learnTableUsers(orders.Data)
 	if orders.Version != 0 {
 		a.session.SetVersion(orders.Version)
 	}

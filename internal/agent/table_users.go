@@ -3,20 +3,33 @@ package agent
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync/atomic"
 
 	"github.com/placewell/placewell/internal/agent/host"
 	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/schema"
 )
 
-// No declaration says which modules use a table, and a later build may move it to another. So a process goes by what it has seen itself.
+// No declaration says which modules use a table, and a later build may move it to another. So a process goes by
+// what it has seen itself, and by what the managers say that other processes of its binary have seen.
 
-// tableUsers has, for each table with code of its own, how each module has used it in this process.
+// tableUsers has, for each table with code of its own, how each module is known to use it.
 type tableUsers map[string][]tableUse
 
-type tableUse struct{ reads, writes atomic.Bool }
+type tableUse struct{ reads, writes sighting }
+
+// A sighting is told if the managers have it too.
+type sighting struct{ seen, told atomic.Bool }
+
+func (u *tableUse) of(writes bool) *sighting {
+	if writes {
+		return &u.writes
+	}
+	return &u.reads
+}
 
 // noModuleKey marks a context whose frame names a module only because every frame does.
 type noModuleKey struct{}
@@ -35,31 +48,54 @@ func (a *Agent) noteTableUse(ctx context.Context, name string, writes bool) {
 	if f == nil || uses == nil {
 		return
 	}
-	seen := &uses[f.at.Node.Module].reads
-	if writes {
-		seen = &uses[f.at.Node.Module].writes
-	}
+	seen := &uses[f.at.Node.Module].of(writes).seen
 	if !seen.Load() && f.scope.parent.Value(noModuleKey{}) == nil && !seen.Swap(true) {
 		a.config.Changed()
 	}
 }
 
-// openUsers returns the open replicas that let this process run a table's own code.
-func (a *Agent) openUsers(name string) (replicas []*host.Replica, fitness control.Fitness) {
-	uses := a.tableUsers[name]
-	all := make([]*host.Replica, len(uses))
-	for module := range uses {
-		all[module] = a.host.Replica(module)
-		switch use := &uses[module]; {
-		case all[module] == nil:
-		case use.writes.Load():
-			replicas, fitness = append(replicas, all[module]), control.HasWriter
-		case use.reads.Load():
-			replicas, fitness = append(replicas, all[module]), max(fitness, control.HasReader)
+// learnTableUsers takes those of a policy, which may be nil.
+func (a *Agent) learnTableUsers(policy *schema.Policy) {
+	if policy == nil {
+		return
+	}
+	changed := false
+	for _, user := range policy.Users {
+		if uses := a.tableUsers[user.Table]; 0 <= user.Module && user.Module < len(uses) {
+			s := uses[user.Module].of(user.Writes)
+			changed = !s.told.Swap(true) || changed
+			s.seen.Store(true)
 		}
 	}
-	if !slices.Contains(all, nil) {
-		return all, control.HasWriter
+	if changed {
+		a.config.Changed()
+	}
+}
+
+// openUsers returns the open replicas that let this process run a table's own code. Whichever module uses
+// the table, that code lacks nothing in a process that has every module which sets anything up.
+func (a *Agent) openUsers(name string) (replicas []*host.Replica, fitness control.Fitness) {
+	var open []*host.Replica
+	uses, lacksSetUp := a.tableUsers[name], false
+	for module := range uses {
+		r := a.host.Replica(module)
+		if r == nil {
+			m := a.config.Program.Modules[module]
+			lacksSetUp = lacksSetUp || !m.Bare || len(m.Background) > 0
+			continue
+		}
+		switch open = append(open, r); {
+		case uses[module].writes.seen.Load():
+			replicas, fitness = append(replicas, r), control.HasWriter
+		case uses[module].reads.seen.Load():
+			replicas, fitness = append(replicas, r), max(fitness, control.HasReader)
+		}
+	}
+	switch {
+	case len(open) == len(uses):
+		return open, control.HasWriter
+	case !lacksSetUp && len(open) > 0:
+		return open, max(fitness, control.HasReader)
 	}
 	return replicas, fitness
 }
@@ -94,9 +130,16 @@ func (a *Agent) WhereOpen(ctx context.Context, name string) (_ context.Context, 
 	return ctx, release, nil
 }
 
-// reportTableUsers fills in the tables whose own code this process may run.
+// reportTableUsers fills in the tables whose own code this process may run, and the users that the managers do not know.
 func (a *Agent) reportTableUsers(status *control.ProcessStatus) {
-	for name := range a.tableUsers {
+	for _, name := range slices.Sorted(maps.Keys(a.tableUsers)) {
+		for module := range a.tableUsers[name] {
+			for _, writes := range []bool{false, true} {
+				if s := a.tableUsers[name][module].of(writes); s.seen.Load() && !s.told.Load() {
+					status.Users = append(status.Users, schema.User{Table: name, Module: module, Writes: writes})
+				}
+			}
+		}
 		switch _, fitness := a.openUsers(name); fitness {
 		case control.HasWriter:
 			status.Writes = append(status.Writes, name)
@@ -104,6 +147,4 @@ func (a *Agent) reportTableUsers(status *control.ProcessStatus) {
 			status.Reads = append(status.Reads, name)
 		}
 	}
-	slices.Sort(status.Writes)
-	slices.Sort(status.Reads)
 }

@@ -68,9 +68,20 @@ func storeOld[T any](t *testing.T, store kv.Store, name string, value T) {
 
 // startVault returns a process whose module 1 does what use says in its check.
 func startVault(t *testing.T, store kv.Store, use func(context.Context) error) *process {
-	idle := func(context.Context) error { return nil }
 	check := placewell.Check(func(_ *empty, ctx context.Context) error { return use(ctx) })
-	return start(t, store, module(inner, idle), module(outer, idle, check))
+	open := func(context.Context) (*empty, error) { return new(empty), nil }
+	return start(t, store, placewell.Define("desk", open), placewell.Define("vault", open, check))
+}
+
+func TestATablesOwnCodeDoesNotWaitForAModuleThatSetsNothingUp(t *testing.T) {
+	open := func(context.Context) (*empty, error) { return new(empty), nil }
+	p := start(t, memory.New(), placewell.Define("desk", placewell.New[empty]), placewell.Define("vault", open))
+	for module, want := range []control.Fitness{control.HasNoUser, control.HasReader} {
+		p.run(stage(control.Serving), module)
+		if status := p.Status(); status.Fitness("converted") != want {
+			t.Errorf("with module %d, the status is %+v", module, status)
+		}
+	}
 }
 
 func TestASweepRunsATablesOwnCodeOnlyWhereItsModuleIsOpen(t *testing.T) {
@@ -110,6 +121,11 @@ func TestASweepRunsATablesOwnCodeOnlyWhereItsModuleIsOpen(t *testing.T) {
 				time.Sleep(time.Minute)
 				if status := p.Status(); !slices.Contains(status.Swept, c.sweep) || len(status.Notices) > 0 || status.Fitness(c.table) != control.HasReader {
 					t.Fatalf("with the module, the status is %+v", status)
+				}
+				next := startVault(t, store, nil)
+				next.run(control.VersionOrders{Stage: control.Serving, Data: &schema.Policy{Users: p.Status().Users}}, 1)
+				if status := next.Status(); status.Fitness(c.table) != control.HasReader || status.Users != nil {
+					t.Errorf("a process that has been told of the use has the status %+v", status)
 				}
 				p.run(stage(control.Serving), 0)
 				if _, _, err := p.WhereOpen(t.Context(), c.table); !errors.Is(err, table.ErrNeedsModule) {

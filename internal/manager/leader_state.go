@@ -68,6 +68,7 @@ type leaderState struct {
 	secrets    atomic.Pointer[admin.Secrets]
 	evacuation atomic.Pointer[evacuation.Plan]
 	gateways   atomic.Pointer[admin.Gateways]
+	tableUsers atomic.Pointer[tableUsers]
 	stores     *storekeeper.Keeper
 	notices    notice.Board
 	// raised says that the log is in this release's format.
@@ -122,7 +123,9 @@ func (r *leaderState) load() error {
 	restorer, errRestorer := records.Restorer.Get(log)
 	r.restorer.Store(&restorer)
 	servers, errServers := serversKey.Get(log)
-	if err := errors.Join(r.loadDescent(log), errRestorer, errServers, errRaised, errMigrated, errAlone, err1, err2, err3, err4, err5, err6, err7, err8, r.enforceLogged()); err != nil {
+	users, errUsers := tableUsersKey.Get(log)
+	r.tableUsers.Store(&users)
+	if err := errors.Join(r.loadDescent(log), errRestorer, errServers, errUsers, errRaised, errMigrated, errAlone, err1, err2, err3, err4, err5, err6, err7, err8, r.enforceLogged()); err != nil {
 		return err
 	}
 	if state == nil {

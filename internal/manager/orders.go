@@ -131,6 +131,7 @@ func (d *dispatcher) prepare(state *rollout.State, placers []*placer, snapshot f
 			d.resumeRestarts(v)
 		}
 		policy := state.Data.Policy(staged.Version)
+		policy.Users = d.tableUsers.Load().of(release.Binary)
 		if !policy.Equal(*v.common.Data) {
 			v.common.Data = &policy
 		}

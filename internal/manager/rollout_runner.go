@@ -75,6 +75,9 @@ func (c *rolloutRunner) pass() time.Duration {
 	c.stores.DemandFloor(action.RaiseFloor)
 	c.fencer.demand(c.leaderState, action.Fence)
 	c.publish(waiting)
+	if action.Wake == 0 { // A scheduled cut must not wait for the log.
+		c.noteTableUsers()
+	}
 	switch {
 	case action.Wake != 0:
 		return min(action.Wake.Sub(clock.Now()), rolloutPollEvery)

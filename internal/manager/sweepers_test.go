@@ -1,10 +1,12 @@
 package manager
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/manager/fleet"
 )
 
@@ -38,5 +40,19 @@ func TestASweepGoesToAProcessThatUsesItsTable(t *testing.T) {
 	nodes[1].Up = false
 	if next, _ := chosen.next(7, sweeps, nodes); next.fit[sweeps[1]].machine != "a" {
 		t.Errorf("without its machine, the sweepers are %+v", next)
+	}
+}
+
+func TestATablesUsersAreRememberedForTheirBinaryAlone(t *testing.T) {
+	vault := []schema.User{{Table: "sealed", Module: 1, Writes: true}}
+	known, added := tableUsers{}.with("first", vault)
+	if _, again := known.with("first", vault); !added || again || !slices.Equal(known.of("first"), vault) || known.of("second") != nil {
+		t.Fatalf("got %v, added %v and again %v", known, added, again)
+	}
+	for i := range maxUsedBinaries {
+		known, _ = known.with(fmt.Sprint(i), vault)
+	}
+	if len(known) != maxUsedBinaries || known.of("first") != nil || known.of("0") == nil {
+		t.Errorf("got %v", known)
 	}
 }

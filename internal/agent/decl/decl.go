@@ -24,6 +24,8 @@ type Module struct {
 	// module takes none.
 	NewConfig func() any
 	Open      func(ctx context.Context, config any) (impl any, err error)
+	// Bare is set if its open function is placewell.New, and so sets nothing up.
+	Bare bool
 	// Resumable keeps it open in a standby.
 	Resumable bool
 	// Contained says that its methods and routes act only through tables, calls and tasks.

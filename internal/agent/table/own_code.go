@@ -15,8 +15,8 @@ import (
 // works on the stored bytes, or fails with ErrNeedsModule.
 
 // ErrNeedsModule marks work that needs a table's own code, in a process that may not run it.
-var ErrNeedsModule = errors.New("its conversions and marshalling methods run only in a process that has all the modules, or one that this version " +
-	"has seen use the table; have a module read or write it once, as a placewell.Check can")
+var ErrNeedsModule = errors.New("its conversions and marshalling methods run only beside a module that uses it, and none " +
+	"here is known to; have a module read or write it once, as a placewell.Check can")
 
 // findOwnCode sets d.ownCode, once d has its forms.
 func (d *Declaration) findOwnCode() {

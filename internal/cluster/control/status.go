@@ -7,6 +7,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/notice"
+	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
@@ -165,6 +166,8 @@ type ProcessStatus struct {
 	// Writes and Reads name the tables for which it has the Fitness HasWriter and HasReader.
 	Writes []string `cbor:",omitempty"`
 	Reads  []string `cbor:",omitempty"`
+	// Users has those that it has seen, and that its policy lacks.
+	Users []schema.User `cbor:",omitempty"`
 	// Silent names machines that have stopped answering this process.
 	Silent []string
 	// Notices is for the node, which moves them to its own.

@@ -83,6 +83,15 @@ type Table struct {
 type Policy struct {
 	// Uses is fixed when the version is admitted, so no process can have an outdated one, except for what beside adds.
 	Uses map[string]Use `cbor:",omitempty"`
+	// Users has those that any process of the version's binary has seen. The catalog leaves it to the managers.
+	Users []User `cbor:",omitempty"`
+}
+
+// A User is a module that reads or writes the values of a table which has conversions or marshalling methods of its own.
+type User struct {
+	Table  string
+	Module int
+	Writes bool `cbor:",omitempty"`
 }
 
 // Equal reports whether two policies say the same.
