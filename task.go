@@ -51,6 +51,7 @@ func (c TaskContract[A]) Name() string { return c.method.Name }
 // option says otherwise. In a transaction Send returns at once, and the task exists only if that commits.
 //
 // A task that sends several with equal arguments must tell them apart with Named, unless it is Atomic and sends them in its own transaction.
+// The new task's ID is derived from its argument, so a task cannot send one with a type that marshals itself, other than a well-known one such as a time.
 //
 // An error that matches ErrUnknown means that the task may have been stored, once. After any other, it was not.
 func (c TaskContract[A]) Send(ctx context.Context, arg A, options ...SendOption) error {

@@ -3,140 +3,142 @@ package table
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"math"
 	"reflect"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/placewell/placewell/internal/agent/codec"
 	"github.com/placewell/placewell/internal/base/field"
+	"github.com/placewell/placewell/internal/cluster/schema"
 )
 
 // The canonical form of a task's argument is what its ID is derived from. The stored bytes would not do, since they change
-// when a build adds a field, and with the order in which a type's own methods walk a map. Outside systems keep the IDs,
-// so this form must never change.
+// when a build adds a field. Two values of a type have one form only if no task could tell them apart, and only a zero
+// value has the empty form. Outside systems keep the IDs, so this form must never change.
 
-// canonical returns the canonical form of an addressable value that can be stored. That of a zero value is empty.
-func canonical(v reflect.Value) []byte { return new(canonicalizer).of(v) }
+// emptyCollection is the form of a slice or map that is empty, and not nil. No list of elements is so short.
+var emptyCollection = []byte{0xff}
+
+// canonical returns the canonical form of an addressable value that can be stored. Lacked describes the fields that a Rest in it may hold.
+func canonical(root *part, v reflect.Value, lacked []schema.Field) ([]byte, error) {
+	for _, p := range root.all() {
+		if p.isMarshalled && !isSettled(p.typ) {
+			return nil, fmt.Errorf("a task that sends another derives its ID from the argument, and %s marshals itself, so its bytes need not be the same in a retry; "+
+				"send its fields as plain data, or store it in a table and send its key", p.typ)
+		}
+	}
+	c := canonicalizer{lacked: lacked}
+	form := c.of(root, v)
+	return form, c.err
+}
 
 type canonicalizer struct {
-	// inMemory is set within a value whose own methods marshal it differently each time. All its fields then count, by their names in Go.
-	inMemory bool
-	// open has the pointers that are being followed, so that a cycle in such a value ends.
-	open []uintptr
+	lacked []schema.Field
+	err    error
 }
 
-func (c *canonicalizer) of(v reflect.Value) (form []byte) {
-	switch t := v.Type(); {
-	case t == timeType:
+func (c *canonicalizer) of(p *part, v reflect.Value) (form []byte) {
+	switch kind := v.Kind(); {
+	case p.typ == timeType:
 		return canonicalTime(v.Interface().(time.Time))
-	case !c.inMemory && opaqueEncoder(t) != nil:
+	case opaqueEncoder(p.typ) != nil:
 		return canonicalMarshalled(v)
-	}
-	switch v.Kind() {
-	case reflect.Struct:
-		return c.ofStruct(v)
-	case reflect.Map:
+	case kind == reflect.Struct:
+		return c.ofStruct(p, v)
+	case isBlank(v):
+		return nil
+	case kind == reflect.Pointer:
+		return pair(nil, c.of(p.elem, v.Elem()))
+	case p.elem == nil:
+		return canonicalScalar(v)
+	case v.Len() == 0:
+		return emptyCollection
+	case kind == reflect.Map:
 		var entries [][]byte
+		keys, _ := partsOf(p.typ.Key())
 		for key, elem := range v.Seq2() {
-			entries = append(entries, pair(c.of(addressable(key)), c.of(addressable(elem))))
+			entries = append(entries, pair(c.of(keys, addressable(key)), c.of(p.elem, addressable(elem))))
 		}
 		return joinSorted(entries)
-	case reflect.Slice, reflect.Array:
-		if v.Kind() == reflect.Array && v.IsZero() {
-			return nil
-		}
-		for i := range v.Len() {
-			form = field.AppendBytes(form, c.of(v.Index(i)))
-		}
-		return form
-	case reflect.Interface:
-		if v.IsNil() {
-			return nil
-		}
-		return pair([]byte(v.Elem().Type().String()), c.of(addressable(v.Elem())))
-	case reflect.Pointer:
-		if v.IsNil() || c.inMemory && !c.mayFollow(v) {
-			return nil
-		}
-		c.open = append(c.open, v.Pointer())
-		defer func() { c.open = c.open[:len(c.open)-1] }()
-		return pair(nil, c.of(v.Elem()))
 	}
-	return canonicalScalar(v)
+	blank := v.Kind() == reflect.Array // Its elements may be zeros that differ only in memory, as a time's can.
+	for i := range v.Len() {
+		elem := c.of(p.elem, v.Index(i))
+		form, blank = field.AppendBytes(form, elem), blank && len(elem) == 0
+	}
+	if blank {
+		return nil
+	}
+	return form
 }
 
-// mayFollow reports whether a pointer in memory leads neither into a cycle nor to something with a lock, which other goroutines may share.
-func (c *canonicalizer) mayFollow(pointer reflect.Value) bool {
-	isLock := func(f reflect.StructField) bool { return strings.HasPrefix(f.Type.PkgPath()+"/", "sync/") }
-	t := pointer.Type().Elem()
-	guarded := t.Kind() == reflect.Struct && slices.ContainsFunc(slices.Collect(t.Fields()), isLock)
-	return !guarded && !slices.Contains(c.open, pointer.Pointer())
-}
-
-// ofStruct leaves out the fields that are zero, so that a build which adds one gives the same form.
-func (c *canonicalizer) ofStruct(v reflect.Value) []byte {
+// ofStruct leaves out the fields that are zero, so that a build which adds one gives the same form. Those in a Rest count as if they were declared.
+func (c *canonicalizer) ofStruct(p *part, v reflect.Value) []byte {
 	var members [][]byte
 	add := func(name string, form []byte) {
 		if len(form) > 0 {
 			members = append(members, pair([]byte(name), form))
 		}
 	}
-	if c.inMemory {
-		for f, member := range v.Fields() {
-			if !codec.IsProtobufScratch(v.Type(), f) {
-				add(f.Name, c.of(reflect.NewAt(f.Type, member.Addr().UnsafePointer()).Elem()))
-			}
-		}
+	for name, m := range p.members {
+		add(name, c.of(m.part, v.FieldByIndex(m.index)))
+	}
+	if p.rest == nil {
 		return joinSorted(members)
 	}
-	fields, _ := storedFields(v.Type(), "") // The declaration has checked them.
-	for _, f := range fields {
-		add(f.name, c.of(v.FieldByIndex(f.index)))
-	}
-	if rest := restIn(v.Type()); rest != nil {
-		add("", []byte(v.FieldByIndex(rest).Interface().(Rest).UnknownFields))
+	if rest := v.FieldByIndex(p.rest).Interface().(Rest); rest.UnknownFields != "" {
+		entries, _ := entriesOf([]byte(rest.UnknownFields)) // The argument has been encoded.
+		for _, e := range entries {
+			if _, declared := p.members[e.name]; !declared {
+				add(e.name, c.ofLacked(schema.Path(p.path, e.name), e.value))
+			}
+		}
 	}
 	return joinSorted(members)
 }
 
-// canonicalMarshalled is for a value that is stored by its own methods, which have just been seen to work.
-// If their bytes vary, it describes the copy that they read back, which no other goroutine can be changing.
-func canonicalMarshalled(v reflect.Value) []byte {
-	marshal := func(_ []byte, v reflect.Value, _ int) ([]byte, error) { return cbor.Marshal(v.Addr().Interface()) }
-	data, _ := marshal(nil, v, 0)
-	samples := 1
-	if codec.Reaches(v.Type(), func(t reflect.Type) bool { return t.Kind() == reflect.Map || t.Kind() == reflect.Interface }, nil) {
-		samples = marshalSamples
-	}
-	for range samples {
-		if again, _ := marshal(nil, v, 0); !bytes.Equal(again, data) {
-			back := reflect.New(v.Type())
-			_ = decoding.Unmarshal(data, back.Interface())
-			return (&canonicalizer{inMemory: true}).of(back.Elem())
-		}
-	}
-	if bytes.Equal(data, blankOf(v.Type(), marshal)) {
+func (c *canonicalizer) ofLacked(path string, data []byte) []byte {
+	if data[0] == cborNull {
 		return nil
 	}
-	return data
+	if t := lackedType(c.lacked, path); t != nil {
+		p, _ := partsOf(t)
+		if d, v := (decoder{data: data}), reflect.New(t).Elem(); d.part(p, v, true) == nil {
+			return c.of(p, v)
+		}
+	}
+	c.err = fmt.Errorf("a task that sends another derives its ID from the argument, and a state.Rest in that holds the field %s, which is not known to be plain data; "+
+		"deploy a build that declares the field, or clear the Rest", path)
+	return nil
 }
 
-// canonicalTime leaves out the zone, which may be that of the sender's machine.
+// canonicalMarshalled is for a value whose methods are known to be stable, and have just been seen to work.
+func canonicalMarshalled(v reflect.Value) []byte {
+	marshal := func(_ []byte, v reflect.Value, _ int) ([]byte, error) { return cbor.Marshal(v.Addr().Interface()) }
+	if data, _ := marshal(nil, v, 0); !bytes.Equal(data, blankOf(v.Type(), marshal)) {
+		return data
+	}
+	return nil
+}
+
+// canonicalTime has what is stored of a time.
 func canonicalTime(t time.Time) []byte {
+	form, z := field.AppendUints(nil, uint64(t.Unix()), uint64(t.Nanosecond())), zoneOf(t)
+	if _, offset := t.Zone(); offset != 0 || z.name != "" {
+		return field.AppendBytes(append(binary.AppendVarint(form, int64(offset)), z.kind), z.name)
+	}
 	if t.IsZero() {
 		return nil
 	}
-	return field.AppendUints(nil, uint64(t.Unix()), uint64(t.Nanosecond()))
+	return form
 }
 
+// canonicalScalar is for one that is not zero.
 func canonicalScalar(v reflect.Value) []byte {
 	switch {
-	case v.IsZero():
-		return nil
 	case v.CanInt():
 		return binary.AppendVarint(nil, v.Int())
 	case v.CanUint():
@@ -146,7 +148,7 @@ func canonicalScalar(v reflect.Value) []byte {
 	case v.Kind() == reflect.String:
 		return []byte(v.String())
 	}
-	return []byte{1} // It is true, or something that is no data, such as a function.
+	return []byte{1}
 }
 
 func addressable(v reflect.Value) reflect.Value {

@@ -148,7 +148,11 @@ func (o *operation) taskID(ctx context.Context, d *Declaration, argument any, ho
 	case !inTask:
 		return rand.Text(), failed, nil
 	}
-	sum := sha256.Sum256(append(pair([]byte(how.Parent), []byte(d.schema.Name)), canonical(reflect.ValueOf(argument).Elem())...))
+	form, err := canonical(d.forms[0].root, reflect.ValueOf(argument).Elem(), o.use(d).Lacked)
+	if err != nil {
+		return "", failed, err
+	}
+	sum := sha256.Sum256(append(pair([]byte(how.Parent), []byte(d.schema.Name)), form...))
 	if how.Name != "" {
 		sum = sha256.Sum256(append(sum[:], how.Name...))
 	}

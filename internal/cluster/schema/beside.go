@@ -10,13 +10,13 @@ import (
 // A write is refused if it would drop stored bytes that its version does not understand. This file tells
 // a version what it needs to know of the others for that, and tells the operator when it can happen.
 
-// beside returns r's uses with Superseded, Draining and Plain.
+// beside returns r's uses with Superseded, Draining, Plain and Lacked.
 func (c *Catalog) beside(r Release, uses map[string]Use) map[string]Use {
 	draining := slices.ContainsFunc(c.Releases, func(later Release) bool { return later.Version > r.Version && later.Phase != Admitted })
 	uses = maps.Clone(uses)
 	for _, t := range r.Tables {
 		if use, ok := uses[t.Name]; ok {
-			use.Superseded, use.Draining, use.Plain = draining || r.Rollback, draining, c.plain(t)
+			use.Superseded, use.Draining, use.Plain, use.Lacked = draining || r.Rollback, draining, c.plain(t), c.lacked(t)
 			if draining {
 				use.Own = nil
 			}

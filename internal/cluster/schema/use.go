@@ -33,6 +33,8 @@ type Use struct {
 	Draining bool `cbor:",omitempty"`
 	// Plain has, by the number of a schema, the fields that the version lacks and whose zero reads like no field.
 	Plain map[uint64][]string `cbor:",omitempty"`
+	// Lacked describes the fields that other builds declare in the version's newest schema, if that has a state.Rest.
+	Lacked []Field `cbor:",omitempty"`
 }
 
 // Erased returns the stamp of the latest erasure, or 0.
