@@ -35,7 +35,7 @@ const (
 	plainly wish = iota
 	// withSettings brings back the earlier file, whatever it holds.
 	withSettings
-	// byTheJudge is plainly, but may also keep the whole serving file, since its result is judged and no operator is at hand.
+	// byTheJudge is plainly, but may also keep all the serving values, since its result is judged and no operator is at hand.
 	byTheJudge
 )
 
@@ -163,8 +163,8 @@ func (r *leaderState) withoutReviving(state *rollout.State, serving, earlier *co
 	}
 	// If that is bad too, the next rollback finds the same binary, and only the settings can be the fault.
 	if asked == byTheJudge && serving.Binary != earlier.Binary {
-		if differing, fits := admin.FitsInstead(serving, earlier); fits {
-			return serving.Config, differing, nil
+		if config, differing, fits := admin.KeepSettings(serving, earlier); fits {
+			return config, differing, nil
 		}
 	}
 	return nil, nil, admin.MayRevive(withdrawn, earlier.Version)

@@ -15,6 +15,7 @@ func deployOver(t *testing.T, binary, before, after string) (*cluster, error) {
 	good, bad := judged(before), judged(after)
 	bad.Release.Program.Settings = []string{"m.key", "m.mode", "m." + answers500, "m.peers.host", "m.link.key", "m.link." + answers500}
 	good.Release.Program.Settings = append([]string{"m.banner", "m.peers.port"}, bad.Release.Program.Settings...)
+	bad.Release.Program.Settings = append(bad.Release.Program.Settings, "m.added")
 	c.deploy("b1", good)
 	c.deploy("b2", good)
 	_, err := c.Deploy(t.Context(), c.binary(binary), bad, nil)
@@ -48,6 +49,7 @@ func TestAFlagThatIsTheFaultGoesBackBesideARotatedKey(t *testing.T) {
 func TestAReleaseThatChangesItsBinaryAKeyAndAFlagIsRolledBack(t *testing.T) {
 	for name, release := range map[string]struct{ binary, after, want string }{
 		"the binary is the fault": {brokenBinary, "m.key = 'new'\nm.mode = 2", "m.key = 'new'\nm.mode = 2"},
+		"it also adds a setting":  {brokenBinary, "m.added = 1\nm.key = 'new'\nm.mode = 2", "m.key = 'new'\nm.mode = 2"},
 		"the flag is the fault":   {"b3", "m.key = 'new'\nm.'" + answers500 + "' = true", `m.key = "new"`},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -68,6 +70,7 @@ func TestAKeyStaysRotatedWhenAnotherTextIsTheFault(t *testing.T) {
 		"with the same binary":            {"b2", "m.key = 'leaked'\nm.mode = 'works'", "m.key = 'new'\nm.mode = '" + answers500 + "'"},
 		"with another binary":             {"b3", "m.key = 'leaked'\nm.mode = 'works'", "m.key = 'new'\nm.mode = '" + answers500 + "'"},
 		"the binary has lost a setting":   {"b3", "m.key = 'leaked'\nm.banner = 1", "m.key = 'new'\nm.'" + answers500 + "' = true"},
+		"the key has another name":        {brokenBinary, "m.key = 'leaked'", "m.added = 'new'"},
 		"the key itself fails requests":   {"b2", "m.key = 'leaked'", "m.key = '" + answers500 + "'"},
 		"the earlier binary rejects it":   {brokenBinary, "m.key = 'leaked'", "m.key = '" + needsBroken + "'"},
 		"it was removed from a list":      {"b2", "m.key = ['a', 'leaked']", "m.key = ['a', '" + answers500 + "']"},

@@ -58,10 +58,18 @@ func KeepTexts(serving, earlier *control.Release) (text []byte, mixed bool) {
 	return text, slices.ContainsFunc(differing(text, serving.Config, listedBy(serving, earlier)), shared)
 }
 
-// FitsInstead reports whether an earlier binary could take the serving settings in place of its own, and names those that differ.
-// It must know them all, and have none of its own that the serving binary could not be given.
-func FitsInstead(serving, earlier *control.Release) (names []string, fits bool) {
+// KeepSettings returns the serving settings for an earlier binary, without those that it does not know, and names those that differ from its own.
+// They do not fit if something that it does not know lies within a value, or if they lack a setting that it had.
+// Its default might be unsafe, as an empty key is.
+func KeepSettings(serving, earlier *control.Release) (text []byte, names []string, fits bool) {
 	listed := listedBy(serving, earlier)
+	text = settings.Without(serving.Config, func(path []string) bool {
+		k := knownTo(earlier)
+		for _, key := range path {
+			k = k.child(key)
+		}
+		return k == nil
+	})
 	knowsAll := func(k known, file []byte) bool {
 		whole := flatten(file, listed...)
 		for name, setting := range flatten(file, listed...) {
@@ -71,9 +79,15 @@ func FitsInstead(serving, earlier *control.Release) (names []string, fits bool) 
 		}
 		return true
 	}
-	names = differing(serving.Config, earlier.Config, listed)
+	kept := flatten(text, listed...)
+	for name := range flatten(earlier.Config, listed...) {
+		if kept[name] == nil {
+			return nil, nil, false
+		}
+	}
+	names = differing(text, earlier.Config, listed)
 	slices.Sort(names)
-	return names, knowsAll(knownTo(earlier), serving.Config) && knowsAll(knownTo(serving), earlier.Config)
+	return text, names, names != nil && knowsAll(knownTo(earlier), text) && knowsAll(knownTo(serving), earlier.Config)
 }
 
 // MayRevive is the refusal of a rollback to a version, which would bring back the texts of some settings.
