@@ -218,7 +218,7 @@ func TestAnEarlierPromotionDoesNotHoldUpAnUpgrade(t *testing.T) {
 	promote(t, primary)
 	c.failsOver = true
 	servers := c.addShard(2, primary.URL(primary.Address))
-	must.Pass(t, c.manager.Configure(t.Context(), kv.Settings{Format: kv.PreviousRowFormat}))
+	must.Pass(t, c.manager.Configure(t.Context(), kv.Settings{Format: kv.FencingFormat}))
 	c.remind(kv.Mark{}, servers...)
 	c.confirmAndFallSilent()
 	seen := c.shownMark()

@@ -74,6 +74,9 @@ func (s *watchedStore) LikelyOwner(slot int) uint8 { return kv.LikelyOwner(s.Sto
 // MayDefer implements kv.Deferrer.
 func (s *watchedStore) MayDefer() bool { return kv.MayDefer(s.Store) }
 
+// HasFormat implements kv.Formatted.
+func (s *watchedStore) HasFormat(format uint64) bool { return kv.HasFormat(s.Store, format) }
+
 func (s *watchedStore) note(key kv.Key, waited time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -36,7 +36,7 @@ type Orders struct {
 	Succeeded bool `cbor:",omitempty"`
 	// LostWrites lists the shards that lack writes. It makes the gateway withhold stored answers, which may report those.
 	LostWrites []kv.ShardID `cbor:",omitempty"`
-	// UpgradedShards tells a node or build of release.Previous which shards no older server may serve.
+	// UpgradedShards tells a build of release.OldestBuild which shards no older server may serve.
 	// This release refuses such a server when it connects.
 	UpgradedShards []kv.ShardID `cbor:",omitempty"`
 	// Warning means that the leader has no orders yet. The node keeps those that it has, and takes only LostWrites.

@@ -148,7 +148,7 @@ func (k *Keeper) recordBackup(topology *manage.Topology) error {
 	if logged.Plan != now.Plan || now.Seen.Time().Sub(logged.Seen.Time()).Abs() >= logReachEvery {
 		writes = append(writes, reachKey.Set(now))
 	}
-	if (writes != nil || held.loss() != loggedHeld.loss() || held.Oldest != loggedHeld.Oldest) && k.leader.Upgraded() {
+	if writes != nil || held.loss() != loggedHeld.loss() || held.Oldest != loggedHeld.Oldest {
 		writes = append(writes, extentKey.Set(held))
 	}
 	if writes == nil {

@@ -38,7 +38,7 @@ type Lock struct {
 	// In a question, Wounded says that an older transaction waits for Txn, and Waiting that Txn waits for Key.
 	// That aborts a wounded Txn, unless the question has the Fate Open and the shard's format can note the wait.
 	Wounded, Waiting bool
-	// Served, in a question, says that Txn no longer waits for Key. It needs FinishFormat.
+	// Served, in a question, says that Txn no longer waits for Key.
 	Served bool
 	// Expected, in a look for a deferred write, says that the write may still be on its way. If so, the answer is Open.
 	Expected bool
