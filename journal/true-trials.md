@@ -31,7 +31,7 @@ So a round that is thrown out still counts its noise. A sample of which a part c
 ## Hangs
 
 No time short of the route's timeout tells a cold cache from a hang. With the default of 30 s there is no time for four rounds, so one long hang counts as four, and the cut waits up to 45 s while a copy is overdue.
-**A release that hangs is thus dropped after about 33 s, where it took under 10.** One whose route allows much more than 30 s is reported as not tried, and left to the judge.
+**A release that hangs is thus dropped after 33 s of copies,** as two runs on three nodes showed. By reading, it used to take under 10. One whose route allows much more than 30 s is reported as not tried, and left to the judge.
 
 A dead machine also loses copies, and a node cannot tell why. The manager can, so nodes tally lost and late copies apart from the fields, and it decides what they show.
 
