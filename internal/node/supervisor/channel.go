@@ -37,6 +37,8 @@ type channel struct {
 	told         control.ProcessStatus
 	stalled      bool
 	heard        context.CancelFunc // ends awaitWatch, which runs while no watch is waiting
+	// unreported has the modules that the process has been told to open, and has not spoken of since. It may open one at any moment.
+	unreported []int
 }
 
 func (s *Supervisor) openChannel(conn net.Conn, p *process, version func() control.Version) *channel {
@@ -50,7 +52,10 @@ func (s *Supervisor) openChannel(conn net.Conn, p *process, version func() contr
 	control.TellProcess.Handle(mux, func(_ context.Context, status control.ProcessStatus) (control.None, error) {
 		status.Clip()
 		awaited := false
-		c.set(func() { c.told, awaited = status, c.orders.LeasedUntil == 0 || len(c.orders.Yield) > 0 })
+		c.set(func() {
+			c.told, awaited = status, c.orders.LeasedUntil == 0 || len(c.orders.Yield) > 0
+			c.unreported = slices.DeleteFunc(c.unreported, func(module int) bool { return slices.Contains(withdrawn(status).Busy, module) })
+		})
 		if awaited {
 			s.change(func() {}) // It may have ended a doubt, or made way for its successor.
 		}
@@ -150,8 +155,27 @@ func (c *channel) watch(ctx context.Context, have uint64) (control.ProcessOrders
 	if have == c.sent.Sequence {
 		reply.Orders = reply.Since(c.sent.Orders)
 	}
+	for _, module := range modulesIn(c.orders) {
+		if !slices.Contains(modulesIn(c.sent), module) {
+			c.unreported = append(c.unreported, module)
+		}
+	}
 	c.sent = c.orders
 	return reply, nil
+}
+
+func modulesIn(orders control.ProcessOrders) []int {
+	if len(orders.Versions) == 0 || len(orders.Versions[0].Slots) == 0 {
+		return nil
+	}
+	return orders.Versions[0].Slots[0].Modules
+}
+
+// holds reports whether one of the chosen modules may be open in the process, opening or closing.
+func (c *channel) holds(chosen func(module int) bool) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.ContainsFunc(c.unreported, chosen) || slices.ContainsFunc(withdrawn(c.told).Busy, chosen)
 }
 
 // reported returns what the process last said of itself.
@@ -161,13 +185,6 @@ func (c *channel) reported() control.ProcessStatus {
 	if c.stalled {
 		return withdrawn(c.told)
 	}
-	return c.told
-}
-
-// lastWord is reported, even for a process that has stalled.
-func (c *channel) lastWord() control.ProcessStatus {
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	return c.told
 }
 

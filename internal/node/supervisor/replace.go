@@ -63,12 +63,6 @@ func (s *Supervisor) withYield(orders control.ProcessOrders, sl *slot, p *proces
 	return orders
 }
 
-// holds reports whether the process has last said that one of the chosen modules is open, opening or closing.
-func (p *process) holds(chosen func(module int) bool) bool {
-	said := p.lastWord()
-	return slices.ContainsFunc(said.Busy, chosen) || slices.ContainsFunc(said.Running, func(m control.ModuleStatus) bool { return chosen(m.Module) })
-}
-
 // stopWhenReplaced asks a process to stop once its turn has come, and kills it if it does
 // not. From the signal on it refuses new calls, so callers that have yet to hear send them
 // elsewhere. It returns when running ends, which is when the process has exited.

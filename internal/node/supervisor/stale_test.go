@@ -79,6 +79,36 @@ func TestALimitedModuleIsNotLeasedAgainOnceItHasMoved(t *testing.T) {
 	must.Eventually(t, "the process is leased", func() bool { return leased(1) })
 }
 
+func TestAProcessThatWasToldToOpenALimitedModuleCountsAsItsHolder(t *testing.T) {
+	f := newFixture(t)
+	orders := f.version(1, control.Alone, 0)
+	orders.Release.Program.Modules = []control.Module{{}, {MaxReplicas: 1}}
+	f.order(orders)
+	f.SetRights(lease.Rights{Until: 12345})
+	pid := f.await(1, running(1)).PID
+	f.mu.Lock()
+	c := f.versions[1].slots["main"].process.channel
+	f.mu.Unlock()
+
+	pause(t, pid)
+	orders.Slots = []control.Slot{{Name: "main", Modules: []int{0, 1}}}
+	f.order(orders)
+	// The process may have been paused between two watches, so the test takes the orders in its place.
+	must.Have(c.watch(t.Context(), 0))(t)
+	f.Doubt(true)
+	orders.Slots = []control.Slot{{Name: "main", Modules: []int{0}}}
+	f.order(orders)
+	if f.Doubt(false); f.told(1).LeasedUntil != 0 {
+		t.Error("the process is leased, and may be about to open the module")
+	}
+	must.Pass(t, syscall.Kill(pid, syscall.SIGCONT))
+	must.Eventually(t, "the slot is leased", func() bool {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		return f.leasedUntil(f.versions[1], f.versions[1].slots["main"]) != 0
+	})
+}
+
 func TestALimitedModuleThatHasMovedIsNotLeasedAsItCloses(t *testing.T) {
 	for _, closingBeforeTheLapse := range []bool{false, true} {
 		f := newFixture(t)
