@@ -18,6 +18,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/memory"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/state"
 	"github.com/placewell/placewell/state/statetest"
 )
@@ -96,7 +97,7 @@ func TestASweepRunsATablesOwnCodeOnlyWhereItsModuleIsOpen(t *testing.T) {
 			func(ctx context.Context) error { _, _, err := byNote.Get(ctx, "other"); return err }},
 	} {
 		t.Run(c.table, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				store := memory.New()
 				c.store(t, store)
 				p := startVault(t, store, c.use)
@@ -148,7 +149,7 @@ func filling(t *testing.T) *schema.Policy {
 }
 
 func TestAnErasureAndAPlainIndexNeedNoModule(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		type withFax struct {
 			Note        sealed
 			Branch, Fax string
@@ -176,7 +177,7 @@ func TestAnErasureAndAPlainIndexNeedNoModule(t *testing.T) {
 }
 
 func TestAModuleStaysOpenWhileItsTablesCodeMayRun(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		p := startVault(t, memory.New(), nil)
 		p.run(stage(control.Serving), 0, 1)
 		ctx, release, err := p.WhereOpen(t.Context(), "deposits")
@@ -194,7 +195,7 @@ func TestAModuleStaysOpenWhileItsTablesCodeMayRun(t *testing.T) {
 
 // A Put that was deferred would meet the record only in the commit, which any process may make.
 func TestAPutOfAValueThatMarshalsItselfIsMadeByItsOwnProcess(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		store := memory.New()
 		storeOld(t, store, "deposits", deposit{Note: "old"})
 		p := startVault(t, store, nil)

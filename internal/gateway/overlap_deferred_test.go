@@ -4,12 +4,12 @@ import (
 	"context"
 	"net/http"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 // The two counters of these tests, of which a legStore puts only the first on the shard that decides.
@@ -60,7 +60,7 @@ func (r *overlapRig) wantCounters(want int64) {
 func TestDeferredWritesAreMadeOnceWhateverBecomesOfTheirLegs(t *testing.T) {
 	for home := range postFates {
 		for away := range postFates {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				r := newLegRig(t, kv.StepGive, [2]postFate{home, away})
 				began := time.Now()
 				r.mustBook("k", "booked")
@@ -80,7 +80,7 @@ func TestDeferredWritesAreMadeOnceWhateverBecomesOfTheirLegs(t *testing.T) {
 func TestNoClientIsToldOfACommitWhoseDeferredTakeFallsShort(t *testing.T) {
 	for home := range postFates {
 		for away := range postFates {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				r := newLegRig(t, kv.StepTake, [2]postFate{home, away})
 				for range 2 {
 					if got := r.book("k"); got.Code != http.StatusInternalServerError || got.Header().Get(OutcomeHeader) != abortedOutcome {
@@ -95,7 +95,7 @@ func TestNoClientIsToldOfACommitWhoseDeferredTakeFallsShort(t *testing.T) {
 }
 
 func TestAGatewayCommitsDeferredWritesThatWereNotPosted(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newLegRig(t, kv.StepGive, [2]postFate{})
 		r.ledger = ledger.New(struct {
 			kv.Store
@@ -119,7 +119,7 @@ func (s refillingStore) Step(ctx context.Context, w kv.Write, step kv.Step) (kv.
 }
 
 func TestAShortageThatHasEndedByTheCommitIsAConflict(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newLegRig(t, kv.StepTake, [2]postFate{})
 		r.store.Store = refillingStore{r.store.Store}
 		for range 2 {

@@ -9,12 +9,12 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/transport/relay"
 )
 
@@ -127,7 +127,7 @@ func (r *overlapRig) mustBook(key, want string) {
 func TestOverlapKeepsThePromisesWhateverBecomesOfItsWrites(t *testing.T) {
 	for claimFate := range postFates {
 		for answerFate := range postFates {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				var r *overlapRig
 				r = newOverlapRig(t, func(w http.ResponseWriter, _ *http.Request) {
 					fmt.Fprint(w, "writes before the run: ", r.applied.Load())
@@ -148,7 +148,7 @@ func TestOverlapKeepsThePromisesWhateverBecomesOfItsWrites(t *testing.T) {
 func booked(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "booked") }
 
 func TestAnOverlappedRequestMakesOnlyItsTwoPostedWrites(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newOverlapRig(t, booked)
 		r.mustBook("k", "booked")
 		if claims, answers := r.ofGateway.posts.Load(), r.ofProcess.posts.Load(); claims != 1 || answers != 1 || r.swaps.Load() != 2 {
@@ -172,7 +172,7 @@ func TestTheGatewayStoresWhatAProcessCannotPost(t *testing.T) {
 		},
 		"": func(w http.ResponseWriter, r *http.Request) { http.Redirect(w, r, "/app/a/b", http.StatusSeeOther) },
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			r := newOverlapRig(t, handler)
 			r.mustBook("k", want)
 			if r.ofProcess.posts.Load() != 0 || r.swaps.Load() != 2 {
@@ -187,7 +187,7 @@ func TestTheGatewayStoresWhatAProcessCannotPost(t *testing.T) {
 }
 
 func TestAnOverlappedRequestThatIsRefusedFreesItsKey(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newOverlapRig(t, booked)
 		r.refusals.Store(3)
 		if got := r.book("k").Header().Get(OutcomeHeader); got != "refused" || r.ofGateway.posts.Load() != 1 {
@@ -199,7 +199,7 @@ func TestAnOverlappedRequestThatIsRefusedFreesItsKey(t *testing.T) {
 
 // The gateway has never heard its claim's revision, and must still record that the client was told unknown.
 func TestLosingTheProcessOfAnOverlappedRequestLeavesItsKeyToBeSettled(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var r *overlapRig
 		r = newOverlapRig(t, func(http.ResponseWriter, *http.Request) { r.versions[1].router.(twice).conn.Close() })
 		r.ofProcess.fate = postLost
@@ -224,7 +224,7 @@ func (s stalledStore) Await(ctx context.Context, tag uint64, key kv.Key, since t
 }
 
 func TestARepeatThatTimesOutAtItsProcessGetsTheStoredAnswer(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const timeout = 4 * kv.ReceiptTimeout
 		r := newOverlapRig(t, booked)
 		r.versions[1].entries[1].Timeout = timeout
@@ -247,7 +247,7 @@ func (s lastPostStore) Post(w kv.Write, leader kv.Leader, p kv.Posting) bool {
 }
 
 func TestARequestThatRanIsNotRefusedWhenItsReplyAndTheLeaseAreLost(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newOverlapRig(t, booked)
 		r.processStore = lastPostStore{r.ofProcess, func() {
 			time.Sleep(kv.ReceiptTimeout)
@@ -260,7 +260,7 @@ func TestARequestThatRanIsNotRefusedWhenItsReplyAndTheLeaseAreLost(t *testing.T)
 }
 
 func TestAGatewayStopsOverlappingWhileThatFails(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newOverlapRig(t, booked)
 		triedOf := func(keys string) int32 {
 			for i := range 4 * mostCredit {
@@ -292,7 +292,7 @@ func TestForwardingARequestLeavesItsFingerprintAlone(t *testing.T) {
 		"the answer is a 304":         {http.StatusNotModified, []string{"If-None-Match", `"a"`}, []string{"If-None-Match", `"a"`, "Retry-Attempt", "1"}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				r := newOverlapRig(t, func(w http.ResponseWriter, request *http.Request) {
 					if request.Header.Get(relay.WaitedHeader) == "" {
 						t.Error("the process was not told how long the request had waited")
@@ -311,7 +311,7 @@ func TestForwardingARequestLeavesItsFingerprintAlone(t *testing.T) {
 }
 
 func TestASlowStoreRefusesARequestWhoseBindingTookMostOfItsTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := newOverlapRig(t, booked)
 		const timeout = time.Second
 		r.versions[1].headers.caller, r.versions[1].entries[1].Timeout = "X-Tenant", timeout
@@ -332,7 +332,7 @@ func TestASlowStoreRefusesARequestWhoseBindingTookMostOfItsTime(t *testing.T) {
 }
 
 func TestOneChangeOfLeaderDoesNotEndOverlapping(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var credit overlapCredit
 		for range 10 {
 			time.Sleep(time.Millisecond)

@@ -12,6 +12,7 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 // cutOffStore is a store that its gateway cannot reach while down is set.
@@ -65,8 +66,8 @@ func (r *overlapRig) outcomeOfBooking(key string) string {
 }
 
 func onEachKindOfRoute(t *testing.T, handler http.HandlerFunc, test func(*testing.T, *overlapRig)) {
-	synctest.Test(t, func(t *testing.T) { test(t, newOverlapRig(t, handler)) })
-	synctest.Test(t, func(t *testing.T) { test(t, newAtomicRig(t, handler)) })
+	bubble.Test(t, func(t *testing.T) { test(t, newOverlapRig(t, handler)) })
+	bubble.Test(t, func(t *testing.T) { test(t, newAtomicRig(t, handler)) })
 }
 
 func TestAGatewayThatCannotTraceAKeyGivesNoOutcome(t *testing.T) {

@@ -7,12 +7,12 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell"
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/scratch"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/state"
 )
 
@@ -168,7 +168,7 @@ func TestACopyIsGivenNothingThatIsTooOld(t *testing.T) {
 		s.wantStopped(s.request("/plain/7", http.StatusCreated), tooOld)
 	})
 	t.Run("what an earlier copy read", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			reading := func(after time.Duration) *build {
 				return serving(func(_ *desk, ctx context.Context) (any, error) {
 					time.Sleep(after)

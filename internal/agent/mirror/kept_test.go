@@ -9,13 +9,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell"
 	"github.com/placewell/placewell/internal/agent"
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/transport/rpc"
 	"github.com/placewell/placewell/state"
 )
@@ -129,7 +129,7 @@ func (noPeers) Listed() bool                   { return true }
 func TestAGoroutineThatACopyLeavesBehindNeverGetsThrough(t *testing.T) {
 	for _, whose := range keptContexts {
 		t.Run(whose, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				var retrying sync.WaitGroup
 				b := inCopies(t, whose, func(kept context.Context) error {
 					retrying.Go(func() {

@@ -14,6 +14,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/gateway"
 	"github.com/placewell/placewell/internal/store/scratch"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/internal/transport/relay"
 )
 
@@ -63,7 +64,7 @@ func after(m *Mirror, d time.Duration) control.RouteTally {
 }
 
 func TestCopiesKeepToTheirPaceAndGiveWayToAQueue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		g := new(fakeGateway)
 		g.queueing.Store(true)
 		m := follow(t, g, 100*time.Millisecond, 50)
@@ -78,7 +79,7 @@ func TestCopiesKeepToTheirPaceAndGiveWayToAQueue(t *testing.T) {
 }
 
 func TestSamplesAreBoundedInNumberSizeAndAge(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		g := new(fakeGateway)
 		m := follow(t, g, 0, 2*maxKept)
 		if tally := after(m, maxWait); tally.Waiting != maxKept || tally.Requests != 2*maxKept || tally.Compared != 0 {
@@ -124,7 +125,7 @@ func TestOnlyWhatRepeatsOrLastsCountsAsAHangOrAsSlow(t *testing.T) {
 		"a chance failure":  {wrong, 1, counts{compared: 1, differed: 1}},
 		"a bug":             {wrong, maxRounds, counts{compared: 1, differed: maxRounds}},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			var runs atomic.Int64
 			m := follow(t, &fakeGateway{next: func(ctx context.Context, _ int) (int, error) {
 				if int(runs.Load()) < c.runs {
@@ -146,7 +147,7 @@ func TestOnlyWhatRepeatsOrLastsCountsAsAHangOrAsSlow(t *testing.T) {
 }
 
 func TestNoMoreCopiesStartWhileSomeAreOverdue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		m := follow(t, &fakeGateway{next: func(ctx context.Context, _ int) (int, error) { <-ctx.Done(); return 0, ctx.Err() }}, 100*time.Millisecond, 100)
 		if tally := after(m, 9*time.Second); tally.Overdue != tally.Running || tally.Running < maxOverdue || tally.Running > 32 {
 			t.Errorf("the tally is %+v", tally)
@@ -156,7 +157,7 @@ func TestNoMoreCopiesStartWhileSomeAreOverdue(t *testing.T) {
 
 func TestCostlyCopiesKeepToTheSpareCPU(t *testing.T) {
 	for took, want := range map[time.Duration]int{100 * time.Microsecond: 100, 20 * time.Millisecond: 25, time.Second: 5} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			g := new(fakeGateway)
 			m := follow(t, g, 0, 0)
 			for range 100 {
@@ -171,7 +172,7 @@ func TestCostlyCopiesKeepToTheSpareCPU(t *testing.T) {
 }
 
 func TestASlowRequestsRoundsAreTalliedOneByOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		m := follow(t, &fakeGateway{next: func(context.Context, int) (int, error) {
 			time.Sleep(time.Second)
 			return http.StatusTeapot, nil

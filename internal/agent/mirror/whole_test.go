@@ -11,10 +11,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/scratch"
+	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
 func TestAnotherStatusHidesNothingElse(t *testing.T) {
@@ -118,7 +118,7 @@ func TestARequestThatCannotBeCopiedIsCountedWithItsReason(t *testing.T) {
 }
 
 func TestACopyThatOutlastsItsRoutesTimeoutHasNoFields(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		hanging := serving(func(_ *desk, ctx context.Context) (any, error) { <-ctx.Done(); return nil, ctx.Err() })
 		s := openShop(t, layouts["together"], answering(nil), hanging)
 		if round, stopped := s.round(s.request("/other", http.StatusOK)); !round.Hung() || stopped != "" || len(round.Differed()) > 0 {
