@@ -4,7 +4,7 @@ Testers, which are models, found nine bugs in `placewell import` and `export`. T
 
 ## One write path
 
-A line becomes stored bytes by the program's types, with no Go value in between, and goes through the function that `Put` uses. The methods of a type that marshals itself only check that they can read the line's bytes.
+A line becomes stored bytes by the program's types, with no Go value in between, and goes through the functions that `Put` uses to carry, preserve and store it. The methods of a type that marshals itself only check that they can read the line's bytes.
 
 | Option | Why it lost |
 | --- | --- |
