@@ -91,6 +91,7 @@ func TestRestoredTasksHoldUpTheNewOnesWithTheirKey(t *testing.T) {
 				f.start(1, 3, 0)
 				f.expect(time.Minute, "")
 				f.expectLine("a held, b waiting, new waiting")
+				f.expectBacklog(queue.Backlog{Held: 2, Waiting: 1})
 				changed, err := 2, error(nil)
 				switch held := f.selection(queue.Held); decision {
 				case "drop":

@@ -149,20 +149,28 @@ func (r *Runner) claimHeads(ctx context.Context, page *queue.Page, state queue.S
 		}
 	}
 	for ; len(queues) > 0 && ctx.Err() == nil; queues = queues[1:] {
-		if r.claim(ctx, queues[0], attempt{Runner: r, page: page, lost: state == queue.Running}) {
-			queues = append(queues, queues[0])
+		due := queues[0]
+		claim := r.claim(ctx, due, attempt{Runner: r, page: page, lost: state == queue.Running})
+		if claim.Hints&kv.MoreDue == 0 {
+			continue
 		}
+		if claim.Count == 0 && state == queue.Waiting { // It has deleted cancelled tasks, and the next of them is due only from then on.
+			if later, err := queue.Look(ctx, r.Store, due.Slot); err == nil {
+				due.Time, _ = r.Driver.Clock().Bounds(later.Instant)
+			}
+		}
+		queues = append(queues, due)
 	}
 }
 
-// claim claims as many tasks as there are places for, and reports whether more may be due.
+// claim claims as many tasks as there are places for.
 // They are read beside the next claim, and each then gets an attempt like the given one.
-func (r *Runner) claim(ctx context.Context, due queue.Task, like attempt) (more bool) {
+func (r *Runner) claim(ctx context.Context, due queue.Task, like attempt) queue.Claim {
 	kv.Yield(ctx, r.Store, due.Slot, kv.Background)
 	places := r.takePlaces(ctx)
 	if places == 0 || !r.admitted(ctx) {
 		r.freePlaces(places)
-		return false
+		return queue.Claim{}
 	}
 	r.Driver.begin()
 	defer r.Driver.end()
@@ -185,7 +193,7 @@ func (r *Runner) claim(ctx context.Context, due queue.Task, like attempt) (more 
 			r.start(func() { a.run(ctx) })
 		}
 	})
-	return claim.Hints&kv.MoreDue != 0
+	return claim
 }
 
 // admitted pins what is due by now to the runner's version, as a gateway pins the requests that have arrived. A process hears

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/placewell/placewell/internal/store/kv"
@@ -25,7 +26,7 @@ func (n Count) String() string {
 // A Backlog describes the stored tasks of one kind.
 type Backlog struct {
 	Kind string `json:"kind"`
-	// Waiting leaves out those that are Due. It includes those that wait for an earlier task with their key.
+	// Waiting leaves out those that are Due. It includes those that wait for an earlier task with their key, unless they are held.
 	Waiting Count `json:"waiting"`
 	Due     Count `json:"due"`
 	Running Count `json:"running"`
@@ -81,14 +82,51 @@ func Any(ctx context.Context, store kv.Store, kind string) (bool, error) {
 	return false, nil
 }
 
+// StatesOf returns the states in which the store has tasks of a kind, in the order in which a task passes through them.
+func StatesOf(ctx context.Context, store kv.Store, kind string) (states []State, _ error) {
+	if stored, err := Any(ctx, store, kind); !stored {
+		return nil, err
+	}
+	for _, state := range []State{parked, Waiting, Running, Held, Failed} {
+		heads, err := AllHeads(ctx, store, SpacePrefix+kind, state)
+		if err != nil {
+			return nil, err
+		}
+		if state == parked {
+			state = Waiting
+		}
+		if len(heads) > 0 {
+			states = append(states, state)
+		}
+	}
+	if states == nil { // The task has moved on meanwhile, and more may follow it.
+		return []State{Waiting}, nil
+	}
+	return slices.Compact(states), nil
+}
+
 // Survey counts the tasks of a kind.
 func Survey(ctx context.Context, store kv.Store, kind string, today time.Time) (Backlog, error) {
 	b, now := Backlog{Kind: kind}, kv.InstantOf(today)
 	// A process takes a lost attempt back within seconds. One that is left for a minute waits for a process, as due tasks do.
 	abandoned := kv.InstantOf(today.Add(-time.Minute))
+	var heldErr error
+	holding := sync.OnceValue(func() (page Page) { // It is the zero value, which has restored nothing, once they are resumed.
+		page, heldErr = Look(ctx, store, 0)
+		if resumed := false; heldErr == nil && page.Began != 0 {
+			if resumed, heldErr = page.Resumed(ctx, store); resumed {
+				return Page{}
+			}
+		}
+		return page
+	})
 	count := func(n *Count, state State, r kv.QueueRange) error {
 		r.Live = true
 		return each(ctx, store, kind, state, r, func(t Task) bool {
+			if state == parked && t.Time <= now && new(holding()).Restored(&t) { // No runner finds it, and a Selection takes it for held.
+				b.Held++
+				return b.Held < maxCount
+			}
 			if n == &b.Due {
 				b.LateSeconds = max(b.LateSeconds, today.Sub(t.Time.Time()).Seconds())
 			}
@@ -105,5 +143,5 @@ func Survey(ctx context.Context, store kv.Store, kind string, today time.Time) (
 		count(&b.Failed, Failed, until(Failed, never)),
 		count(&b.Held, Held, until(Held, never)),
 	)
-	return b, err
+	return b, cmp.Or(err, heldErr)
 }

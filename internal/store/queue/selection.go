@@ -101,13 +101,15 @@ func lookLatest(ctx context.Context, store kv.Store) (latest Page, _ error) {
 	return latest, nil
 }
 
+// A sending identifies a task. One that its parent has sent again has the same ID.
+type sending struct {
+	id   string
+	sent kv.Instant
+}
+
 // Each visits each selected task once, until visit returns false.
 func (s Selection) Each(ctx context.Context, store kv.Store, visit func(Task) bool) error {
 	sources, err := s.sources(ctx, &oneGeneration{Store: store})
-	type sending struct { // A task that its parent has sent again has the same ID.
-		id   string
-		sent kv.Instant
-	}
 	mayRecur := map[sending]bool{}
 	for more := true; len(sources) > 0 && more && err == nil; sources = sources[1:] {
 		err = sources[0](func(t Task) bool {
@@ -164,6 +166,9 @@ type tally struct{ changed, missed atomic.Int64 }
 func (s Selection) apply(ctx context.Context, store kv.Store, isOwn func(Task) bool, change func(Task) (found bool, _ error)) (int, error) {
 	var count tally
 	store = &oneGeneration{Store: store}
+	if s.State == Failed {
+		isOwn = orReleased(isOwn)
+	}
 	for pass := 1; ; pass++ {
 		sources, err := s.sources(ctx, store)
 		for ; len(sources) > 0 && err == nil; sources = sources[1:] {
@@ -177,6 +182,19 @@ func (s Selection) apply(ctx context.Context, store kv.Store, isOwn func(Task) b
 			return changed, fmt.Errorf("%d tasks are left, since they are claimed or keep changing; give the command again later", missed)
 		}
 		sleep.For(ctx, betweenPasses)
+	}
+}
+
+// orReleased also leaves out any failed task of a line but the first. It has run only because the caller let it.
+func orReleased(isOwn func(Task) bool) func(Task) bool {
+	firsts := map[kv.Line]sending{}
+	return func(t Task) bool {
+		line, keyed := t.Line()
+		first, seen := firsts[line]
+		if keyed && !seen {
+			firsts[line] = sending{t.ID, t.Sent}
+		}
+		return isOwn(t) || seen && first != sending{t.ID, t.Sent}
 	}
 }
 
