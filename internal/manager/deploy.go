@@ -115,6 +115,7 @@ func idInUse(known rollout.Rollout) error {
 // awaitSchemas gives the catalog time to learn what the store holds. It fails if the request's fate would depend on that,
 // or if the build would leave tasks behind.
 func (r *leaderState) awaitSchemas(ctx context.Context, request rollout.Request, dryRun bool) error {
+	r.stores.RefreshInstant()
 	doubt, err := r.stores.AwaitCatalog(ctx, request)
 	if err != nil {
 		return err

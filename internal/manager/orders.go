@@ -132,6 +132,9 @@ func (d *dispatcher) prepare(state *rollout.State, placers []*placer, snapshot f
 		}
 		policy := state.Data.Policy(staged.Version)
 		policy.Users = d.tableUsers.Load().of(release.Binary)
+		if staged.Version == state.Serving.Version && state.Periods != nil {
+			policy.Periods, policy.Serving = state.Periods, staged.Version
+		}
 		if !policy.Equal(*v.common.Data) {
 			v.common.Data = &policy
 		}

@@ -37,6 +37,7 @@ type rolloutRunner struct {
 	maxHold  time.Duration
 	assigned assignments
 	fencer   fencer
+	dropped  droppedTasks
 }
 
 func (c *rolloutRunner) pass() time.Duration {
@@ -64,7 +65,7 @@ func (c *rolloutRunner) pass() time.Duration {
 	if action.Commit != nil {
 		err := c.keepSettings()
 		if err == nil {
-			err = c.advance(c.noteTried(action.Commit), nil)
+			err = c.advance(c.notePeriods(c.noteStranded(c.noteTried(action.Commit))), nil)
 		}
 		if err == nil || c.ctx.Err() != nil {
 			return 0
@@ -127,6 +128,9 @@ func (c *rolloutRunner) observe() rollout.Facts {
 	}
 	facts.MaxHold, c.assigned.checkers = c.maxHold, nil
 	refusal := checkRunnable(newest.release)
+	if active := state.Active(); refusal == nil && active.Phase == rollout.Starting && !active.HasServed() && !active.Again {
+		refusal = c.checkMembersCanRun(&newest.release.Program) // A node may have come up since the command.
+	}
 	switch placement := newest.placement.Load(); {
 	case refusal != nil && facts.Version != state.Serving.Version:
 		facts.Failed = refusal.Error()
@@ -147,6 +151,7 @@ func (c *rolloutRunner) observe() rollout.Facts {
 		}
 		c.assigned.mirror = c.tryOnCopies(state, newest, snapshot.Nodes, &facts)
 	}
+	c.watchDroppedTasks(state, &facts)
 	return facts
 }
 

@@ -129,7 +129,7 @@ func (c *compiler) add(m *Module) {
 		c.Bindings = append(c.Bindings, b)
 		method := control.Method{Name: name, Module: index}
 		if i := slices.IndexFunc(m.Tasks, func(k *task.Kind) bool { return k.Name == name }); i >= 0 {
-			method.Timeout = m.Tasks[i].Timeout
+			method.Timeout, method.Schedule = m.Tasks[i].Timeout, m.Tasks[i].Schedule.Hash()
 		}
 		c.Description.Methods = append(c.Description.Methods, method)
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/queue"
 )
@@ -82,7 +83,7 @@ func firstDue(ctx context.Context, store kv.Store, kinds []*Kind) (first time.Ti
 	}
 	for _, k := range kinds {
 		if k.Schedule != nil {
-			_, due, err := k.upcoming(ctx, store)
+			_, due, err := k.upcoming(ctx, store, schema.Period{})
 			if err != nil {
 				return first, false, err
 			}

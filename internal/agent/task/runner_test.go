@@ -13,6 +13,7 @@ import (
 
 	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/memory"
 	"github.com/placewell/placewell/internal/store/queue"
@@ -27,6 +28,8 @@ type fleet struct {
 	reads atomic.Int64
 	// cutTo is a version that has been cut to, though no runner has heard of that.
 	cutTo atomic.Uint64
+	// policy is given to the sessions that begin from now on.
+	policy *schema.Policy
 
 	mu     sync.Mutex
 	starts []string
@@ -49,6 +52,7 @@ func (f *fleet) Step(ctx context.Context, w kv.Write, step kv.Step) (kv.Answer, 
 
 func (f *fleet) session(version uint64) (context.Context, *table.Session) {
 	session := table.NewSession(table.Config{Store: f, Version: version, Tables: []table.Any{f.kind.Table}})
+	session.SetPolicy(f.policy)
 	return context.WithValue(f.Context(), table.SessionKey{}, session), session
 }
 

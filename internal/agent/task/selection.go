@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/queue"
@@ -25,9 +24,9 @@ func (s Selection) unsent(ctx context.Context, store kv.Store) (u unsent, found 
 	if s.State != queue.Held {
 		return u, false, nil
 	}
-	p, text, err := readProgress(ctx, store, s.Kind)
-	beforeZone, key := strings.LastIndexByte(text, ' '), scheduleKey(s.Kind)
-	if err != nil || beforeZone < 0 {
+	key := scheduleKey(s.Kind)
+	p, err := readProgress(ctx, store, s.Kind)
+	if err != nil || p.text == "" {
 		return u, false, err
 	}
 	page, err := queue.LookNow(ctx, store, key.Slot())
@@ -37,7 +36,7 @@ func (s Selection) unsent(ctx context.Context, store kv.Store) (u unsent, found 
 	if resumed, err := page.Resumed(ctx, store); resumed || err != nil {
 		return u, false, err
 	}
-	schedule, err := ParseSchedule(text[:beforeZone], text[beforeZone+1:])
+	schedule, err := p.schedule()
 	if err != nil {
 		return u, false, err
 	}
@@ -47,7 +46,7 @@ func (s Selection) unsent(ctx context.Context, store kv.Store) (u unsent, found 
 	}
 	p.sentUntil = kv.InstantOf(due)
 	u.ID, u.State, u.Time = scheduledID(s.Kind, due), queue.Held, p.sentUntil
-	u.skip = kv.Write{Key: key, If: p.revision, Value: p.value(text)}
+	u.skip = kv.Write{Key: key, If: p.revision, Value: p.value()}
 	return u, len(s.IDs) == 0 || slices.Contains(s.IDs, u.ID), nil
 }
 

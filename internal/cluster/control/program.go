@@ -131,6 +131,8 @@ type Method struct {
 	Module int
 	// Timeout is set if the method is a task's, and bounds each attempt.
 	Timeout time.Duration `cbor:",omitempty" json:",omitempty"`
+	// Schedule is a hash of the task's schedule and zone, or 0 if it has none.
+	Schedule uint64 `cbor:",omitempty" json:",omitempty"`
 }
 
 // Route is one http.ServeMux pattern that a module serves.

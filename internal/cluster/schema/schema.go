@@ -85,6 +85,10 @@ type Policy struct {
 	Uses map[string]Use `cbor:",omitempty"`
 	// Users has those that any process of the version's binary has seen. The catalog leaves it to the managers.
 	Users []User `cbor:",omitempty"`
+	// Periods has those of the version's schedules, by kind, once it is the one that serves. Serving is then that version,
+	// by which a process that a rollback adopts tells them from its former ones. The catalog leaves these to the managers too.
+	Periods map[string]Period `cbor:",omitempty"`
+	Serving uint64            `cbor:",omitempty"`
 }
 
 // A User is a module that reads or writes the values of a table which has conversions or marshalling methods of its own.

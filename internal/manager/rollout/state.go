@@ -167,6 +167,8 @@ type State struct {
 	// A manager of v0.9.0 drops both, and then lets through a deploy that was still being built.
 	Repeats  uint64          `cbor:",omitempty"`
 	Repeated control.Version `cbor:",omitempty"`
+	// Periods has one for each schedule of the serving build, by its kind of task.
+	Periods map[string]schema.Period `cbor:",omitempty"`
 	// Earlier holds the other builds that have served, which a rollback can restore, latest last.
 	Earlier []Build
 	// Rollouts is in order of version.

@@ -102,7 +102,8 @@ type Keeper struct {
 	// Postponed is the last that could not be judged, because a shard was silent.
 	remembered, doubted, postponed atomic.Pointer[kv.Map]
 	// tasks holds the latest []queue.Backlog.
-	tasks atomic.Value
+	tasks   atomic.Value
+	lookout taskLookout
 
 	backup backupState
 }

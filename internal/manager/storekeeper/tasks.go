@@ -2,7 +2,6 @@ package storekeeper
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,6 +11,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/manager/rollout"
+	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/queue"
 )
 
@@ -79,29 +79,23 @@ func (k *Keeper) noteBacklog(b queue.Backlog, declared bool) {
 		late = "the serving version does not declare them"
 	}
 	set("tasks_late", b.IsLate(), "tasks have been due for over a minute; "+late)
+	set("tasks_stranded", !declared && b != queue.Backlog{Kind: b.Kind}, "the store has such tasks, and the serving version does not declare them; "+
+		"deploy a build that does, or see `placewell task drop --help`")
 	set("tasks_failed", b.Failed > 0, fmt.Sprintf("tasks have given up; see `placewell task list %s`", b.Kind))
 	set("tasks_held", b.Held > 0, "restored tasks are due, and may have run before; see `placewell task resume --help`")
 }
 
-// CheckTasks refuses a build that lacks a kind of task which the serving one has, while such tasks are stored.
-func (k *Keeper) CheckTasks(ctx context.Context, request rollout.Request) (problems error) {
-	state := k.leader.Rollouts()
-	if request.AllowBreaking || state.Find(request.ID).Version != 0 || k.shards.Load() == nil {
-		return nil
+// Instant returns the latest that this manager has had from a shard.
+func (k *Keeper) Instant() kv.Instant { return k.client.Instant() }
+
+// RefreshInstant soon brings Instant up to date, if the store has tasks. An idle shard's stands still.
+func (k *Keeper) RefreshInstant() {
+	if k.shards.Load() == nil || kindsLackedBy(rollout.Build{}, slices.Collect(maps.Keys(k.leader.Rollouts().Data.Held))) == nil {
+		return
 	}
-	for _, t := range state.Serving.Build.Tables {
-		kind, ok := queue.KindOf(t.Name)
-		if !ok || declares(state.BuildOf(request), t.Name) {
-			continue
-		}
-		stored, err := queue.Any(ctx, k.client, kind)
-		if err != nil { // It is not wrapped, since a refusal makes the operator's client try again.
-			return fmt.Errorf("the build lacks the task %s, and the store cannot say whether it has any: %s; try again, or pass --allow-breaking", kind, err.Error())
-		}
-		if stored {
-			problems = errors.Join(problems, fmt.Errorf("the build lacks the task %[1]s, and the store has some; let them run, delete them with "+
-				"`placewell task drop %[1]s`, or pass --allow-breaking to keep them for a later build", kind))
-		}
-	}
-	return problems
+	go func() {
+		ctx, cancel := context.WithTimeout(k.ctx, lookForTasksWithin)
+		defer cancel()
+		_, _ = queue.LookNow(ctx, k.client, 0) // Without it, the manager's own clock must do.
+	}()
 }
