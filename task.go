@@ -154,11 +154,7 @@ func (o giveUpOption[A]) applyToTask(m *decl.Module, k *task.Kind) {
 		m.Problemf("task %s: OnGiveUp needs a task that takes a %v, and %s takes a %v", k.Name, k.Argument, o.fallback.Name(), reflect.TypeFor[A]())
 	default:
 		k.Fallback = &task.Fallback{Name: o.fallback.Name(), Send: func(ctx context.Context, stored []byte, how table.Sending) error {
-			arg, err := table.Argument[A](ctx, k.Table, stored)
-			if err != nil {
-				return err
-			}
-			return table.Send(ctx, o.fallback.table, arg, how)
+			return table.HandOver[A](ctx, k.Table, o.fallback.table, stored, how)
 		}}
 	}
 }

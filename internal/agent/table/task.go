@@ -40,6 +40,8 @@ type Sending struct {
 	Name string
 	// Key is nil unless the task joins a line.
 	Key *string
+	// from is set by HandOver.
+	from *storedArgument
 }
 
 // Send stores a task. It returns at once if it is in a transaction.
@@ -71,6 +73,9 @@ func (o *operation) send(ctx context.Context, d *Declaration, argument any, how 
 		}
 	}
 	value, err := d.encodeArgument(o.Session, argument)
+	if err == nil && how.from != nil {
+		value, err = d.handOver(o.Session, how.from, value)
+	}
 	if err != nil {
 		return err
 	}

@@ -10,14 +10,14 @@ import (
 // A write is refused if it would drop stored bytes that its version does not understand. This file tells
 // a version what it needs to know of the others for that, and tells the operator when it can happen.
 
-// beside returns r's uses with Superseded, Draining, Plain and Lacked.
+// beside returns r's uses with Superseded, Draining, Plain, Lacked and Undeclared.
 func (c *Catalog) beside(r Release, uses map[string]Use) map[string]Use {
 	draining := slices.ContainsFunc(c.Releases, func(later Release) bool { return later.Version > r.Version && later.Phase != Admitted })
 	uses = maps.Clone(uses)
 	for _, t := range r.Tables {
 		if use, ok := uses[t.Name]; ok {
 			use.Superseded, use.Draining, use.Plain, use.Lacked = draining || r.Rollback, draining, c.plain(t), c.lacked(t)
-			if draining {
+			if use.Undeclared = c.undeclared(t); draining {
 				use.Own = nil
 			}
 			uses[t.Name] = use
@@ -48,6 +48,17 @@ func (c *Catalog) plain(t Table) (plain map[uint64][]string) {
 		}
 	}
 	return plain
+}
+
+// undeclared returns Use.Undeclared.
+func (c *Catalog) undeclared(t Table) (undeclared []Field) {
+	declared := byPath(t.Forms[0].Fields)
+	for _, field := range c.fields(t.Name, t.Forms[0].Number) {
+		if _, declares := declared[field.Path]; !declares {
+			undeclared = append(undeclared, field)
+		}
+	}
+	return undeclared
 }
 
 // inRests returns those of fields that a build with the form f holds in a Rest, which a program can leave behind.

@@ -35,6 +35,8 @@ type Use struct {
 	Plain map[uint64][]string `cbor:",omitempty"`
 	// Lacked describes the fields that other builds declare in the version's newest schema, if that has a state.Rest.
 	Lacked []Field `cbor:",omitempty"`
+	// Undeclared is Lacked for a schema with or without one.
+	Undeclared []Field `cbor:",omitempty"`
 }
 
 // Erased returns the stamp of the latest erasure, or 0.
