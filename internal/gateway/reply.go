@@ -80,6 +80,7 @@ func (q *request) writeDone(answer *relay.Answer) {
 		// HTTP/1.0 has no other way to tell a whole body from one that was cut off.
 		h.Set("Content-Length", strconv.Itoa(len(answer.Body)))
 	}
+	q.announceClose()
 	q.w.WriteHeader(status)
 	_, _ = q.w.Write(answer.Body) // fails only if the client has gone
 	q.setTrailer(answer.Trailer)
