@@ -62,6 +62,9 @@ func contains(t *testing.T, text string, wanted ...string) {
 
 // needProgram skips a test without the program, except in CI.
 func needProgram(t *testing.T, name string) string {
+	if chosen := os.Getenv("HAPROXY"); name == "haproxy" && chosen != "" {
+		return must.Have(exec.LookPath(chosen))(t)
+	}
 	path, err := exec.LookPath(name)
 	if err != nil {
 		path, err = exec.LookPath("/usr/sbin/" + name)

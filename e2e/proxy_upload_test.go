@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -15,9 +16,11 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	pw "github.com/placewell/placewell"
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/placewelltest"
 )
 
@@ -127,4 +130,22 @@ func TestProxiesCallNoRequestInvalidOnceTheyHavePassedItOn(t *testing.T) {
 			}
 		}
 	}
+}
+
+// nginx holds every body, since the file could otherwise not send it to another gateway after a failed connect.
+func TestNginxStreamsAPut(t *testing.T) {
+	t.Parallel()
+	began := make(chan struct{})
+	gateway := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { close(began) }))
+	defer gateway.Close()
+	conn := must.Have(net.Dial("tcp", hostOf(startNginx(t, gateway.URL, gateway.URL, gateway.URL))))(t)
+	defer conn.Close()
+	fmt.Fprint(conn, "PUT / HTTP/1.1\r\nHost: x\r\nContent-Length: 100000\r\n\r\nx")
+	var held error
+	select {
+	case <-began:
+	case <-time.After(5 * time.Second): // This only ends the wait for what never comes.
+		held = errors.New("the handler did not start")
+	}
+	knownbug.Expect(t, "put-does-not-stream-behind-proxies", held)
 }

@@ -33,7 +33,7 @@ While it is stopped, HAProxy goes on with the gateways that it has.`,
 		if err := f.proxy.Check(); err != nil {
 			return err
 		}
-		for last := ""; ctx.Err() == nil; sleep.For(ctx, time.Second) {
+		for last := ""; ctx.Err() == nil; sleep.For(ctx, f.pause) {
 			if state := f.update(ctx); state != last && ctx.Err() == nil {
 				fmt.Fprintln(o.out, state)
 				last = state
@@ -49,10 +49,13 @@ type follower struct {
 	proxy *haproxy.Proxy
 	// last is what the managers last said.
 	last *admin.Gateways
+	// pause is how long to wait before the next update.
+	pause time.Duration
 }
 
 // update says how that went. Neither the managers nor HAProxy need be up, since they may be restarting.
 func (f *follower) update(ctx context.Context) string {
+	f.pause = time.Second
 	asking, cancel := context.WithTimeout(ctx, managersPatience)
 	gateways, unheard := f.Gateways(asking)
 	cancel()
@@ -62,6 +65,9 @@ func (f *follower) update(ctx context.Context) string {
 		return "HAProxy is left as it is: " + unheard.Error()
 	}
 	result, err := f.proxy.Update(ctx, f.last)
+	if err == nil && result.Behind {
+		f.pause = 0
+	}
 	switch {
 	case err != nil:
 		return "HAProxy is left as it is: " + err.Error()

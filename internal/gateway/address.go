@@ -10,15 +10,10 @@ import (
 	"github.com/placewell/placewell/internal/transport/header"
 )
 
-const forwardedFor = "X-Forwarded-For"
+const forwardedFor = header.ForwardedFor
 
-// addressHeaders are where a proxy reports its client's address, after any that the client reported.
-var addressHeaders = []string{forwardedFor, "Forwarded", "X-Real-Ip"}
-
-// clientHeaders are where some products report their client's address, perhaps in none of addressHeaders.
-var clientHeaders = strings.Fields(`Cf-Connecting-Ip Cf-Connecting-Ipv6 Cf-Pseudo-Ipv4 Client-Ip Fastly-Client-Ip
-	Fly-Client-Ip L5d-Remote-Ip True-Client-Ip X-Azure-Clientip X-Azure-Socketip X-Client-Ip X-Cluster-Client-Ip X-Envoy-External-Address
-	X-Original-For X-Original-Forwarded-For X-Vercel-Forwarded-For`)
+// The shipped proxy tells callers apart by the same headers.
+var addressHeaders, clientHeaders = header.Addresses, header.ClientAddresses
 
 // Proxies are the networks whose word on a client's address the operator trusts.
 type Proxies []netip.Prefix

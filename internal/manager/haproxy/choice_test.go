@@ -38,10 +38,13 @@ func machine(t *testing.T, name string, routes int, serve http.HandlerFunc) admi
 	return g
 }
 
-// follow updates the proxy until every gateway is healthy.
+// follow updates the proxy until every gateway is healthy, and it has the whole plan.
 func (r running) follow(plan *admin.Gateways) {
 	r.t.Helper()
-	must.Eventually(r.t, "every gateway is healthy", func() bool { return len(must.Have(r.Update(r.t.Context(), plan))(r.t).Down) == 0 })
+	must.Eventually(r.t, "every gateway is healthy", func() bool {
+		result := must.Have(r.Update(r.t.Context(), plan))(r.t)
+		return len(result.Down) == 0 && !result.Behind
+	})
 }
 
 func (r running) servedBy(path string) string {
@@ -100,6 +103,20 @@ func TestARequestGoesToItsKeysOwner(t *testing.T) {
 			t.Errorf("%s gave %q", path, got)
 		}
 	}
+}
+
+func TestAGatewayDoesNotWaitBehindTheOwnersOfKeys(t *testing.T) {
+	t.Parallel()
+	r, plan := start(t), keyedPlan(t)
+	for i := range 20 {
+		plan.Owners[fmt.Sprint("module", i)] = plan.Owners["stock"]
+	}
+	if result := must.Have(r.Update(t.Context(), plan))(t); !result.Behind || len(r.has) >= mostEntries {
+		t.Fatalf("one update set %d entries, and gave %+v", len(r.has), result)
+	}
+	plan.List = []admin.Gateway{machine(t, "new", len(plan.Routes), nil)}
+	must.Have(r.Update(t.Context(), plan))(t)
+	must.Eventually(t, "the new gateway serves", func() bool { return r.servedBy("/book?key=1") == "new" })
 }
 
 func TestAHotKeyIsSpread(t *testing.T) {

@@ -15,8 +15,8 @@ import (
 const (
 	// marker ends the operator's part of the file.
 	marker = "# `placewell haproxy` replaces everything below this line.\n"
-	// planSection begins the table that the operator's part must have.
-	planSection = "\nbackend " + planTable + " "
+	// newestSection begins a table that the operator's part must have, and that the files of earlier releases lack.
+	newestSection = "\nbackend surplus "
 	// backend holds every gateway.
 	backend = "placewell"
 	// slotsTable leads from a slot's number to its server.
@@ -36,7 +36,7 @@ func routingOf(rules []rule) string {
 	for _, choice := range []string{"first", "second"} {
 		fmt.Fprintf(&text, "    stick match var(txn.%s) table %s\n", choice, slotsTable)
 	}
-	fmt.Fprintf(&text, "    force-persist if { nbsrv,table_gpt0(%s) -m int 1 }\n", planTable)
+	fmt.Fprintf(&text, "    force-persist if { nbsrv,table_gpt0(%s),sub(txn.now) -m int gt 0 }\n", planTable)
 	return text.String()
 }
 
@@ -86,8 +86,8 @@ func (p *Proxy) read() (head, tail string, _ error) {
 	switch {
 	case !found:
 		return "", "", fmt.Errorf("%s lacks the line %q; start from deploy/haproxy.cfg", p.File, strings.TrimSpace(marker))
-	case !strings.Contains(head, planSection):
-		return "", "", errors.New(p.File + " is from an earlier release, since it lacks " + strings.TrimSpace(planSection) + "; start from deploy/haproxy.cfg")
+	case !strings.Contains(head, newestSection):
+		return "", "", errors.New(p.File + " is from an earlier release, since it lacks " + strings.TrimSpace(newestSection) + "; start from deploy/haproxy.cfg")
 	}
 	return head, tail, nil
 }

@@ -36,6 +36,8 @@ const (
 	commandsAtOnce = 150
 	// mostEntries bounds the entries that one update sets, which take HAProxy about 55 µs each.
 	mostEntries = 50_000
+	// ownersTime is how long one update goes on setting the owners of keys. They are only hints, and a new gateway waits behind them.
+	ownersTime = 250 * time.Millisecond
 )
 
 // Proxy is an HAProxy in master-worker mode. Either it or this program may restart at any time.
@@ -60,6 +62,8 @@ type Result struct {
 	Down     []string
 	// Unknown names the machines whose addresses could not be looked up.
 	Unknown []string
+	// Behind says that some entries were left for the next update, which should come at once.
+	Behind bool
 }
 
 // Update brings the proxy up to date. Only a change of routes, or a fleet that outgrows its slots, reloads it, which ends no request.
@@ -99,7 +103,8 @@ func (p *Proxy) Update(ctx context.Context, gateways *admin.Gateways) (result Re
 	slotOf := byMachine(slots, list)
 	p.warm = p.warm.next(gateways.List, slotOf)
 	p.table = p.table.next(gateways, slotOf)
-	return result, p.fill(ctx, len(slots))
+	result.Behind, err = p.fill(ctx, len(slots))
+	return result, err
 }
 
 func (r *Result) count(slots []slot, list []located) {
@@ -163,22 +168,37 @@ func (p *Proxy) reload(ctx context.Context, routing string, slots []slot, list [
 }
 
 // fill sets the entries that HAProxy lacks. A worker starts with none, and until it has them sends each request to any gateway.
-func (p *Proxy) fill(ctx context.Context, slots int) error {
+func (p *Proxy) fill(ctx context.Context, slots int) (behind bool, _ error) {
 	token, err := p.run(ctx, []string{fmt.Sprintf("show table %s key %d", planTable, tokenEntry)})
 	if err != nil {
-		return err
+		return false, err
 	}
 	var commands []string
 	if p.has == nil || !strings.HasSuffix(token, fmt.Sprintf(" gpt0=%d", p.has[tokenEntry])) {
 		first, err := p.firstCommands(ctx, slots)
 		if err != nil {
-			return err
+			return false, err
 		}
 		p.has = map[uint32]uint32{tokenEntry: rand.Uint32()}
 		commands = append(first, setEntry(tokenEntry, p.has[tokenEntry]))
 	}
 	keys := p.table.changes(p.has)
-	for _, key := range keys[:min(len(keys), mostEntries)] {
+	owners, _ := slices.BinarySearch(keys, ownersList(0))
+	done := min(owners, mostEntries)
+	err = p.set(ctx, commands, keys[:done])
+	for began := time.Now(); err == nil && owners <= done && done < len(keys); {
+		some := keys[done:min(done+commandsAtOnce, len(keys))]
+		err, done = p.set(ctx, nil, some), done+len(some)
+		if time.Since(began) > ownersTime {
+			break
+		}
+	}
+	return done < len(keys), err
+}
+
+// set runs the commands, and then sets the entries that have those keys.
+func (p *Proxy) set(ctx context.Context, commands []string, keys []uint32) error {
+	for _, key := range keys {
 		p.has[key] = p.table.entries[key]
 		commands = append(commands, setEntry(key, p.has[key]))
 	}

@@ -1,6 +1,7 @@
 package haproxy
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -32,8 +33,12 @@ type running struct {
 	client *http.Client
 }
 
+// start takes the program from the variable HAPROXY, or else from the PATH.
 func start(t *testing.T) running {
-	program, err := exec.LookPath("haproxy")
+	program, err := exec.LookPath(cmp.Or(os.Getenv("HAPROXY"), "haproxy"))
+	if err != nil && os.Getenv("HAPROXY") != "" {
+		t.Fatal(err)
+	}
 	if err != nil {
 		program, err = exec.LookPath("/usr/sbin/haproxy")
 	}
@@ -151,6 +156,19 @@ func TestAFileThatHAProxyRefusesIsTakenBack(t *testing.T) {
 	}
 	if response, _ := r.send(http.MethodGet, "http://x/a"); response.StatusCode != http.StatusOK { //nolint:bodyclose // send has
 		t.Errorf("HAProxy answers %s", response.Status)
+	}
+}
+
+func TestAnEarlierReleasesFileIsRefusedAndLeftAsItIs(t *testing.T) {
+	t.Parallel()
+	r := start(t)
+	old := regexp.MustCompile(`backend surplus .*\n.*\n`).ReplaceAllString(string(must.Get(os.ReadFile(r.File))), "")
+	must.Pass(t, os.WriteFile(r.File, []byte(old), 0o600))
+	if err := r.Check(); err == nil || !strings.Contains(err.Error(), r.File+" is from an earlier release") {
+		t.Errorf("the check gave %v", err)
+	}
+	if _, err := r.Update(t.Context(), twoEach(t, []string{"/a"}, sayRoute)); err == nil || string(must.Get(os.ReadFile(r.File))) != old {
+		t.Errorf("the file has changed, or there is no error: %v", err)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/transport/header"
 )
 
 // plainPattern splits a pattern of http.ServeMux into its method, host and path. One
@@ -73,18 +74,39 @@ func keyExpression(path, param string) string {
 	return fmt.Sprintf("url_param(%s),url_dec(1)", param)
 }
 
+// forwardedLines is how many lines of X-Forwarded-For name a caller. Each proxy may add one, and so does the first of HAProxy's two passes.
+const forwardedLines = 4
+
 // callerRules returns the rules that name a request's caller. They tell apart any two that a gateway does, so that none is throttled for another.
+// HAProxy cannot join a header's lines, so a request that has more than the rules read gets a name of its own, and is left to the gateway.
 func callerRules(gateways *admin.Gateways) string {
 	const rule = "    tcp-request content set-var-fmt(txn.caller) "
 	var values, tests []string
 	for _, name := range append([]string{"Authorization"}, gateways.CredentialHeaders...) {
 		if plainParam.MatchString(name) {
-			values, tests = append(values, "%[req.fhdr("+name+",1)]"), append(tests, "{ req.fhdr("+name+") -m found }")
+			values, tests = append(values, "%[req.fhdr("+name+",1)]"), append(tests, "req.fhdr("+name+") -m found")
 		}
 	}
-	text := rule + "from:%[src]:%[req.fhdr(x-forwarded-for)]\n" + rule + "with:" + strings.Join(values, ":") + " if " + strings.Join(tests, " || ") + "\n"
+	var text, address string
+	for _, name := range slices.Concat(header.Addresses, header.ClientAddresses) {
+		lines := 1
+		if name == header.ForwardedFor {
+			lines = forwardedLines
+		}
+		for line := range lines {
+			address += fmt.Sprintf(":%%[req.fhdr(%s,%d)]", name, line+1)
+		}
+		text += fmt.Sprintf("    acl unread_address req.fhdr_cnt(%s) gt %d\n", name, lines)
+	}
+	for _, test := range tests {
+		text += "    acl has_credential " + test + "\n"
+	}
+	text += rule + "from:%[src]" + address + " unless has_credential\n"
+	text += rule + "%[uuid] if !has_credential unread_address\n"
+	text += rule + "with:" + strings.Join(values, ":") + " if has_credential\n"
 	if name := gateways.CallerHeader; plainParam.MatchString(name) {
 		text += rule + "named:%[req.fhdr(" + name + ")] if { req.fhdr(" + name + "),length gt 0 }\n"
+		text += rule + "%[uuid] if { req.fhdr_cnt(" + name + ") gt 1 }\n"
 	}
 	return text
 }

@@ -69,6 +69,33 @@ func TestChecksThatNearlyAllGetNoAnswerAreNotBelieved(t *testing.T) {
 	}
 }
 
+func TestChecksAreBelievedOnceTheCommandHasStopped(t *testing.T) {
+	t.Parallel()
+	r, plan := start(t), &admin.Gateways{Routes: []string{"/a"}, List: []admin.Gateway{machine(t, "last", 1, nil)}}
+	var leaving []*httptest.Server
+	for i := range 4 {
+		server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+		t.Cleanup(server.Close)
+		leaving, plan.List = append(leaving, server), append(plan.List, admin.Gateway{Machine: fmt.Sprint(i), URL: server.URL, Weights: []float32{1}})
+	}
+	r.follow(plan)
+	for i := range plan.List { // as if they had been healthy for long
+		plan.List[i].Incarnation, r.warm[plan.List[i].Machine] = 1, 1
+	}
+	r.follow(plan)
+	for _, server := range leaving {
+		server.Close()
+	}
+	must.Eventually(t, "the last gateway serves every request", func() bool {
+		for range 50 {
+			if r.servedBy("/a") != "last" {
+				return false
+			}
+		}
+		return true
+	})
+}
+
 func TestOnlyARestartOrALongAbsenceBringsASlowStart(t *testing.T) {
 	for name, c := range map[string]struct {
 		now         slot

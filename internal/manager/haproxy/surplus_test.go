@@ -3,8 +3,10 @@ package haproxy
 import (
 	"io"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/manager/admin"
@@ -79,6 +81,56 @@ func TestACrowdIsThrottledFromItsFirstRefusalUntilItsAnswersAreNoLongerMarked(t 
 	})
 }
 
+// A batch that follows a pause finds no recent answers, and so is refused in part for as long as the throttle lasts.
+func TestAThrottleDoesNotKeepItselfGoing(t *testing.T) {
+	t.Parallel()
+	var batch sync.WaitGroup // Each of its requests is answered only once all have passed the proxy, or been refused there.
+	c := startCrowded(t, &admin.Gateways{}, "route", func(r *http.Request) bool {
+		if r.URL.RawQuery == "batch" {
+			batch.Done()
+			batch.Wait()
+		}
+		return r.URL.RawQuery == ""
+	})
+	c.marks.Store(true)
+	c.refuses.Store(true)
+	must.Eventually(t, "the route is throttled", func() bool { return c.refused("/a", nil) > 0 && c.told.Load() > 0 })
+	const size = 40
+	pauses := time.NewTicker(2 * time.Second)
+	defer pauses.Stop()
+	must.Eventually(t, "a whole batch is served", func() bool {
+		<-pauses.C
+		var clients sync.WaitGroup
+		var refused atomic.Bool
+		batch.Add(size)
+		for range size {
+			clients.Go(func() {
+				if c.servedBy("/a?batch") != "m" {
+					refused.Store(true)
+					batch.Done()
+				}
+			})
+		}
+		clients.Wait()
+		return !refused.Load()
+	})
+}
+
+func TestRequestsThatMatchNoRuleAreNotRefusedForEachOther(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"route", "caller", ""} {
+		c := startCrowded(t, &admin.Gateways{}, kind, func(r *http.Request) bool { return r.URL.Path == "/new" })
+		c.marks.Store(true)
+		c.refuses.Store(true)
+		for range 10 {
+			c.refused("/new", nil)
+			if refused := c.refused("/other", nil); refused > 0 {
+				t.Fatalf("with the mark %q, %d requests of another route were refused", kind, refused)
+			}
+		}
+	}
+}
+
 func TestAGreedyCallerIsThrottledAlone(t *testing.T) {
 	t.Parallel()
 	for name, callers := range map[string][2]http.Header{
@@ -86,6 +138,11 @@ func TestAGreedyCallerIsThrottledAlone(t *testing.T) {
 		"by its credential":     {{"Authorization": {"greedy"}}, {"Authorization": {"modest"}}},
 		"by another credential": {{"X-Api-Key": {"greedy"}}, {"X-Api-Key": {"modest"}}},
 		"by its address":        {{"X-Forwarded-For": {"192.0.2.1"}}, {"X-Forwarded-For": {"192.0.2.2"}}},
+		"behind a balancer":     {{"X-Forwarded-For": {"192.0.2.1", "10.0.0.1"}}, {"X-Forwarded-For": {"192.0.2.2", "10.0.0.1"}}},
+		"by Forwarded":          {{"Forwarded": {"for=192.0.2.1"}}, {"Forwarded": {"for=192.0.2.2"}}},
+		"by a CDN's header":     {{"True-Client-Ip": {"192.0.2.1"}}, {"True-Client-Ip": {"192.0.2.2"}}},
+		"by a further line":     {{"X-Real-Ip": {"192.0.2.1"}}, {"X-Real-Ip": {"192.0.2.1", "192.0.2.2"}}},
+		"by a further name":     {{"Customer": {"greedy"}}, {"Customer": {"modest", "greedy"}}},
 		"with another's name":   {{"Authorization": {"greedy"}}, {"Customer": {"greedy"}}},
 	} {
 		t.Run(name, func(t *testing.T) {

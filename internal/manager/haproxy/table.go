@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/route"
@@ -17,7 +18,7 @@ import (
 // weight. A ticket is the decimal number RRFFFFSSSS. F is the slot of the first choice, and S of the second, which
 // gets the request if more than R times as many requests wait at the first.
 //
-// The first list has a 1 for each number of healthy gateways that is too few to be believed.
+// The first list says, for each number of healthy gateways that is too few to be believed, until which Unix time that holds.
 //
 // Each keyed module has a list with the slot of each bucket's owner. An entry that is missing reads as 0, which is no slot.
 const (
@@ -64,7 +65,7 @@ func (t table) next(gateways *admin.Gateways, slotOf map[string]slot) table {
 		most = max(most, s.share())
 	}
 	for healthy := range fewestBelieved(gateways.List, slotOf) {
-		next.entries[uint32(healthy)] = 1
+		next.entries[uint32(healthy)] = uint32(time.Now().Add(longAbsence).Unix()) // Only this program can tell when the doubt should end, and it may stop.
 	}
 	zones := map[int]string{}
 	for _, g := range gateways.List {
