@@ -292,3 +292,19 @@ func TestMistakesInOnGiveUpStopTheProgram(t *testing.T) {
 		expectCause(t, err, want)
 	}
 }
+
+func TestGivingUpLeavesAModuleItsContextOfOpen(t *testing.T) {
+	t.Parallel()
+	var sorry notebook
+	var opened context.Context
+	open := func(ctx context.Context) (*struct{}, error) {
+		opened = ctx
+		return new(struct{}), nil
+	}
+	fail := func(*struct{}, context.Context, string) error { return errors.New("it cannot be done") }
+	module := placewell.Define("errands", open, placewell.BindTask(errand, fail, placewell.OnGiveUp(apology)))
+	p := placewelltest.Start(t, placewelltest.Together, withApologies(&sorry, placewelltest.Config{Modules: []placewell.Module{module}}))
+	must.Pass(t, errors.Join(errand.Send(p.Context(), "bad"), p.RunTasks(time.Hour)))
+	sorry.expect(t, "sorry-bad")
+	must.Pass(t, turns.Put(opened, "flushed", 1))
+}

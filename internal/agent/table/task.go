@@ -134,8 +134,16 @@ func (s *Session) Rewritten(d *Declaration, value []byte) []byte {
 	return next
 }
 
-// Consume runs body in a transaction that deletes a running task, and that commits only if the task's claim stands.
-func Consume(ctx context.Context, t *queue.Task, body func(context.Context) error) error {
+// Consume runs a task's function in a transaction that deletes the running task, and that commits only if the task's claim stands.
+func Consume(ctx context.Context, t *queue.Task, function func(context.Context) error) error {
+	return Replace(ctx, t, func(ctx context.Context) error {
+		defer txn.Of(ctx).Occupy(ctx).Restore()
+		return function(ctx)
+	})
+}
+
+// Replace is Consume for a body that is the runtime's. The task's module takes no part in that transaction.
+func Replace(ctx context.Context, t *queue.Task, body func(context.Context) error) error {
 	remove := func(old []byte) ([]byte, error) {
 		if old == nil {
 			return nil, ErrClaimLost
@@ -143,7 +151,6 @@ func Consume(ctx context.Context, t *queue.Task, body func(context.Context) erro
 		return nil, nil
 	}
 	return Transact(ctx, func(ctx context.Context) error {
-		defer txn.Of(ctx).Occupy(ctx).Restore()
 		s, err := enterSession(ctx, true)
 		if err == nil {
 			deletion := kv.Rider{Kind: kv.StepSwap, Write: kv.Write{Key: t.Key(), If: t.Revision, Delete: true}}

@@ -127,10 +127,18 @@ func (a *attempt) record(serving context.Context, write func(context.Context) er
 
 // persist repeats an operation on claimed tasks until it succeeds. In a drain it goes on until their attempts count as lost.
 func (a *attempt) persist(serving context.Context, operation func() error) error {
+	return a.repeat(operation, func() bool { return serving.Err() == nil })
+}
+
+func (a *attempt) persistUntilLost(operation func() error) error {
+	return a.repeat(operation, func() bool { return false })
+}
+
+func (a *attempt) repeat(operation func() error, evenIfLost func() bool) error {
 	lostAt := a.startBy.Add(a.Timeout + reportWithin)
 	for backoff := (sleep.Backoff{First: pollEvery, Longest: time.Second}); ; time.Sleep(backoff.Next()) {
 		err := operation()
-		if err == nil || errors.Is(err, kv.ErrFenced) || serving.Err() != nil && time.Now().After(lostAt) {
+		if err == nil || errors.Is(err, kv.ErrFenced) || time.Now().After(lostAt) && !evenIfLost() {
 			return err
 		}
 	}

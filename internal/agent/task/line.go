@@ -46,9 +46,10 @@ func (a *attempt) fallBack(serving context.Context) (replaced bool) {
 		how.Sent = min(a.task.Sent, a.page.Began-1)
 	}
 	var final error
-	err := a.persist(serving, func() error {
-		err := table.Consume(context.WithoutCancel(serving), &a.task, func(ctx context.Context) error { return a.Fallback.Send(ctx, a.task.Value, how) })
-		if isFault(err) {
+	// Once the attempt counts as lost, another claim takes the task over. So a store that stays full gathers no goroutines.
+	err := a.persistUntilLost(func() error {
+		err := table.Replace(context.WithoutCancel(serving), &a.task, func(ctx context.Context) error { return a.Fallback.Send(ctx, a.task.Value, how) })
+		if isFault(err) && !errors.Is(err, table.ErrUnknownSchema) {
 			return err
 		}
 		final = err

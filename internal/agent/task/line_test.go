@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -173,5 +174,39 @@ func TestLinesShareTheConcurrency(t *testing.T) {
 		f.expectBacklog(queue.Backlog{Running: 4, Due: 6, Waiting: 10, LateSeconds: 5})
 		time.Sleep(time.Minute)
 		f.expectBacklog(queue.Backlog{})
+	})
+}
+
+func TestAFallbackThatAFullStoreRefusesIsTriedByOneClaimAtATime(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		var tries atomic.Int64
+		var hasRoom atomic.Bool
+		f.kind.Fallback = &Fallback{Name: f.kind.Name, Send: func(ctx context.Context, _ []byte, how table.Sending) error {
+			if tries.Add(1); !hasRoom.Load() {
+				return kv.ErrFull
+			}
+			return table.Send(ctx, f.kind.Table, time.Now().UTC(), how)
+		}}
+		f.send(1, "a")
+		f.claimFirst(0)
+		f.start(1, 1, 0)
+		time.Sleep(20 * time.Minute)
+		tries.Store(0)
+		if time.Sleep(time.Minute); tries.Load() > 200 {
+			f.Errorf("it was tried %d times in a minute", tries.Load())
+		}
+		hasRoom.Store(true)
+		f.expect(time.Minute, fmt.Sprint(table.FallbackID("a", f.kind.Name), " on v1"))
+	})
+}
+
+func TestATaskThatItsVersionCannotReadIsKept(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		f.kind.Fallback = &Fallback{Send: func(context.Context, []byte, table.Sending) error { return table.ErrUnknownSchema }}
+		f.send(1, "a")
+		f.claimFirst(0)
+		f.start(1, 1, 0)
+		time.Sleep(time.Minute)
+		f.expectBacklog(queue.Backlog{Failed: 1})
 	})
 }
