@@ -10,6 +10,7 @@ func (c *Core) inherit(stored Stored) {
 	// A copy that was made file by file may have the tokens and an earlier log.
 	if stored.Parting.Stamp == c.disk.stamp {
 		p.held = stored.Parting.Claim
+		p.held.Given[asked] = Reading{} // It may be of another boot.
 	}
 	if mark.describes(c) {
 		c.tokens = mark.Witnessed
@@ -54,6 +55,11 @@ func (c *Core) receiveHonour(e Envelope) {
 	if c.trustState.trusted || expired {
 		return
 	}
+	if c.lostTime(given, reading) {
+		c.dropClaim()
+		c.forgetTokens()
+		return
+	}
 	p.honoured = p.honoured.with(seat)
 	// This incarnation may crash while it waits. Its own heir waits afresh, and so outlasts these readings too.
 	if fullSet && reading.SinceBoot > given.SinceBoot && given != (Reading{}) {
@@ -62,6 +68,13 @@ func (c *Core) receiveHonour(e Envelope) {
 	// A copy of the witness from before this answer would give it again, so that copy must not count.
 	c.tokens[seat].note(e.FromIncarnation)
 	c.trustIfHonoured()
+}
+
+// lostTime reports whether a witness's clock has run further between two readings than the host's can have, within 10% each.
+// The host has then gone back to a snapshot of its memory, and the mark's incarnation may have committed more after that.
+func (c *Core) lostTime(given, now Reading) bool {
+	since := c.parting.held.Given[asked].SinceBoot
+	return since != 0 && given != (Reading{}) && now.SinceBoot-given.SinceBoot > (c.config.Clocks().SinceBoot-since)*5/4
 }
 
 func (c *Core) trustIfHonoured() {

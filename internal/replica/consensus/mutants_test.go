@@ -131,6 +131,8 @@ var safetyRules = map[string][]struct{ rule, right, wrong string }{
 		{"a full set expires sooner", "life = fullSetLife", "life = partialSetLife"},
 		{"the heir of a full set waits", "copyMayCount || ", "copyMayCount && false || "},
 		{"an honour renews only a full set", "if fullSet && reading", "if reading"},
+		{"a host that has lost time does not count", "if c.lostTime(given, reading) {", "if false {"},
+		{"a mark that has lost time is dropped", "c.dropClaim()", ""},
 		{"only a witness honours", "p.honoured&p.held.witnesses()", "p.honoured"},
 		{"an heir notes its witness", "c.tokens[seat].note(e.FromIncarnation)", ""},
 	},

@@ -65,13 +65,16 @@ func (c *Core) enough(seats Seats) bool { return seats != 0 && seats.count()+1 >
 // A Claim is what an incarnation leaves to its heir.
 type Claim struct {
 	Tokens [MaxSeats + 1]uint64  // by the witness's seat; zero for the others
-	Given  [MaxSeats + 1]Reading // by the witness's clocks; zero for a witness of v0.8.0
+	Given  [MaxSeats + 1]Reading // by the witness's clocks; zero for a witness of v0.8.0; see also asked
 	Date   time.Duration         // by the holder's clock, no earlier than any was given
 	// Line is the incarnations that have held these tokens in turn. They count as one.
 	Line [maxLine]uint64
 }
 
 const maxLine = 16
+
+// asked is the place in Claim.Given, which no seat has, for the holder's own time since boot when it asked for the tokens. v0.9.0 leaves it zero.
+const asked = 0
 
 // extend adds an incarnation to the line. A line that is full keeps its first and its latest members.
 // The loss of another can only make a witness refuse.
@@ -168,6 +171,9 @@ func (c *Core) receiveToken(seat uint64, m *pb.Message) {
 	p := &c.parting
 	if p.parted || !c.mayRenew() {
 		return
+	}
+	if at := &p.answers.Given[asked].SinceBoot; p.answers.witnesses() == 0 || time.Duration(m.GetTerm()) < *at {
+		*at = time.Duration(m.GetTerm())
 	}
 	p.answers.Tokens[seat], p.answers.Given[seat] = m.GetIndex(), readingIn(m)
 	if p.answers.witnesses() == c.otherSeats() && !p.leaving {

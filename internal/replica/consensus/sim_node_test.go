@@ -58,8 +58,9 @@ type node struct {
 	state, staged machine
 	begun         packet // a copy that it has not installed, and may resume at a later invitation
 	disk          image
-	memory        Mark // its host's
-	clockRate     int  // in hundredths
+	memory        Mark          // its host's
+	clockRate     int           // in hundredths
+	timeLost      time.Duration // by its time since boot, at returns to snapshots
 	writing       *Write
 	storing       *Parting
 	deferring     *Core // whose SendDeferred is due
@@ -108,7 +109,7 @@ func (n *node) startTicker() {
 // clocks has a true date, and a time since boot that is off by up to 10%.
 func (n *node) clocks() Reading {
 	now := time.Duration(n.now) * time.Millisecond
-	return Reading{time.Second + now*time.Duration(n.clockRate)/100, time.Hour + now}
+	return Reading{time.Second + now*time.Duration(n.clockRate)/100 - n.timeLost, time.Hour + now}
 }
 
 // crash stops the node and its host.
