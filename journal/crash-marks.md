@@ -17,7 +17,7 @@ The hard question is whose tokens count.
 | --- | --- |
 | Any peer that has seen no later incarnation honours the mark | Two copies can go to different peers. One commits with the first while the second is cut off, the host goes back, and the other copy finds the second. The mutants "a full set expires" and "the heir of a full set waits" each lose a commit so |
 | The replica names one witness, and names another when that falls silent | Safe. But if the crash and the zone's loss come within a second, the witness is in that zone half of the time. Not built |
-| The witness compares its clock with the heir's, to notice a host that has lost time | Whether a snapshot loses time depends on the hypervisor, and a volume that moves loses none. Not built |
+| The witness compares its clock with the heir's, to notice a host that has lost time | Whether a snapshot loses time depends on the hypervisor, and a volume that moves loses none. [Added later](old-disks-and-old-majorities.md#a-restart-after-a-snapshot-of-memory), beside the tokens |
 | **Kept:** while some peer is silent, the tokens are those of the others, and an heir counts at once. While all answer, any will do, but they last 8 s, and an heir waits 10 s | |
 
 No rule without a clock can have both. If the heir must serve with either peer, whichever died, then a snapshot can meet first one and then the other, and each sees only an ordinary crash.

@@ -50,7 +50,7 @@ at the time of the snapshot. It serves only with a synchronous standby, and the 
 Every disk of the group has then gone back, and whatever refuses that also refuses a power cut.
 
 So this is the assumption that most of a group's disks keep what they have synced, and no further one. The managers' marks and the living witnesses bound the loss as they do there.
-`TestAStandbyThatIsStartedAsThePrimaryUnderItsName` shows it, with all of those silent, as an expected failure.
+`TestAStandbyThatIsStartedAsThePrimaryUnderItsName` shows it, with all of those silent, as an expected failure. [A review](old-disks-and-old-majorities.md#the-standby-under-the-primarys-name) upheld this, and corrected one step.
 
 ## Older files go on only in a new cluster
 

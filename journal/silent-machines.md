@@ -43,7 +43,7 @@ A model that tested this tried to refute it, and found two things.
 - **The mark was not always recent.** With the managers cut off from a shard for 40 s, it confirmed 40 writes, and then served without them from old disks. The leader now asks the machines each second
   about the shards that it cannot reach, and logs their latest commit. `TestOldDisksDoNotServeAfterTheManagersWereCutOffFromTheShard` tests that. While the managers have no leader, the leases bound the gap.
 - **If the hosts do not reboot,** each replica's [mark in memory](crash-marks.md) is ahead of its old disk, which proves the loss. That was not built. It would add a rule to the ballot, to catch only a loss that the managers'
-  marks and every witness have missed, and the assumption would stand all the same.
+  marks and every witness have missed, and the assumption would stand all the same. [It was built later](old-disks-and-old-majorities.md#the-hosts-are-witnesses), with no rule in the ballot.
 
 ## The bound
 

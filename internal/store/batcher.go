@@ -172,15 +172,20 @@ func (s *server) runReads(ctx context.Context) {
 		case first := <-s.reads:
 			time.Sleep(bucket.Wait(time.Now()))
 			began, jobs := time.Now(), s.reads.take([]*job{first}, s.readLimit.get())
+			var mark kv.Mark
 			err := s.viewRecords(ctx, requestsOf(jobs), func(v *shard.View) {
+				mark = v.MarkForClients()
 				for _, j := range jobs {
 					if j.ctx.Err() != nil {
 						j.err = errGone
 					} else if j.err = checkShard(j.ctx, v); j.err == nil {
-						j.answer, j.mark = v.Get(&j.request), v.MarkForClients()
+						j.answer, j.mark = v.Get(&j.request), mark
 					}
 				}
 			})
+			if err == nil {
+				s.history.told.keep(mark)
+			}
 			bucket.SpendUnlessLone(began, len(jobs)+len(s.reads) == 1)
 			s.read.add(jobs, began, err)
 			s.readLimit.note(len(jobs), time.Since(began), err != nil)
@@ -315,6 +320,9 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 			} else if !s.history.tenure.allows(leased, 0) {
 				err = errLapsed
 			}
+		}
+		if err == nil {
+			s.history.told.keep(forClients)
 		}
 		s.written.add(taken, began, err)
 		for _, j := range taken {

@@ -27,6 +27,8 @@ type doubts struct {
 	own   kv.Doubt
 	era   uint64
 	since time.Time
+	// It ends once it has had a verdict, and the shard's servers have had their time to say what they have told clients.
+	judged, heard bool
 	// raised is for the managers' next call. It may be another server's, and so may verdict.
 	raised  kv.Appeal
 	verdict *kv.Verdict
@@ -38,6 +40,7 @@ func (d *doubts) raise(v *shard.View, term uint64) kv.Appeal {
 	defer d.mu.Unlock()
 	if d.era != v.Era() {
 		d.own, d.era, d.since = kv.Doubt(rand.Uint64()|1), v.Era(), time.Now()
+		d.judged, d.heard = false, false
 	}
 	d.raised = kv.Appeal{Doubt: d.own, Waited: time.Since(d.since), Term: term}
 	if v.Unrecorded() {
@@ -80,6 +83,24 @@ func (h *history) accept(verdict *kv.Verdict) {
 		d.verdict = verdict
 	case d.era != 0:
 		h.hearing.take(kv.Testimony{Commits: verdict.Commits}) // Whoever finds the era settled must find these too.
+		d.judged = true
+		d.settle()
+	}
+}
+
+// serversHeard notes that the testimony of the shard's servers has been taken, since a doubt was raised.
+func (d *doubts) serversHeard(doubt kv.Doubt) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if doubt == d.own && d.era != 0 {
+		d.heard = true
+		d.settle()
+	}
+}
+
+// settle is called with mu held.
+func (d *doubts) settle() {
+	if d.judged && d.heard {
 		d.settled.Store(d.era)
 		d.era = 0
 	}

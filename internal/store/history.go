@@ -51,6 +51,7 @@ type history struct {
 	waiting   atomic.Pointer[error]
 	reminders reminders
 	hearing   hearing
+	told      *lastTold
 	doubts    doubts
 	tenure    tenure
 	// present is the clock.Time at which the last batch began that was committed or had nothing to do, or 0.

@@ -47,6 +47,7 @@ func commit(txn engine.Txn, changes engine.Changes, mark kv.Mark, jobs []*job, d
 // A relay passes receipts on to the clients that listen at this server.
 type relay struct {
 	batches chan []byte
+	told    *lastTold
 	sent    atomic.Int64
 
 	mu        sync.Mutex
@@ -55,13 +56,14 @@ type relay struct {
 
 type listener struct {
 	rpc.Notifier
-	receipts []byte // only run uses these three
+	shard    kv.ShardID // as the client names it, since a receipt does not
+	receipts []byte     // only run uses these three
 	count    int64
 	mark     kv.Mark // the last in receipts
 }
 
-func newRelay() *relay {
-	return &relay{batches: make(chan []byte, relayQueue), listeners: map[uint64]*listener{}}
+func newRelay(told *lastTold) *relay {
+	return &relay{batches: make(chan []byte, relayQueue), told: told, listeners: map[uint64]*listener{}}
 }
 
 // take is given the receipts of a batch that is committed.
@@ -102,6 +104,8 @@ func (r *relay) run(ctx context.Context) {
 			r.mu.Unlock()
 		}
 		for _, l := range due {
+			l.mark.Shard = l.shard
+			r.told.keep(l.mark)
 			if l.TryNotify(l.receipts) {
 				r.sent.Add(l.count)
 			}
@@ -119,7 +123,7 @@ func (r *relay) subscribe(ctx context.Context, client uint64) (none struct{}, _ 
 	if old := r.listeners[client]; old != nil && old.Notifier == notifier {
 		return none, nil
 	}
-	l := &listener{Notifier: notifier}
+	l := &listener{Notifier: notifier, shard: kv.ShardID(rpc.GroupOf(ctx))}
 	r.listeners[client] = l
 	context.AfterFunc(notifier.Context(), func() {
 		r.mu.Lock()

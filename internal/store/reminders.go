@@ -139,7 +139,7 @@ func (h *history) remind(_ context.Context, reminder manage.Reminder) (standing 
 // recall serves kv.OpRecall.
 func (h *history) recall(_ context.Context, appeal kv.Appeal) (manage.Reminder, error) {
 	reminder := h.evidence().Reminder
-	reminder.Verdict = h.doubts.relay(appeal)
+	reminder.Verdict, reminder.Told = h.doubts.relay(appeal), h.told.testimony()
 	reminder.Age = time.Duration(kv.Stopwatch() - reminder.Since)
 	return reminder, nil
 }
@@ -148,6 +148,7 @@ func (h *history) recall(_ context.Context, appeal kv.Appeal) (manage.Reminder, 
 func (h *history) seen(context.Context, struct{}) (kv.Mark, error) { return h.evidence().Logged, nil }
 
 // borrowReminder asks the shard's other servers for theirs, and for the verdict on a doubt, in case the leading manager cannot reach this one.
+// A doubt also needs what they have told their clients.
 func (s *server) borrowReminder(ctx context.Context, of kv.Settings, appeal kv.Appeal) {
 	r := &s.history.reminders
 	own, least := r.latest.Load(), r.leastSince(kv.Stopwatch())
@@ -162,11 +163,15 @@ func (s *server) borrowReminder(ctx context.Context, of kv.Settings, appeal kv.A
 		fanout.All(of.Map.Shards[of.Index], func(address string) (taken bool, _ error) {
 			asked := kv.Stopwatch()
 			theirs, err := s.peers.RecallFor(ctx, address, appeal)
-			if theirs.Verdict != nil && theirs.Verdict.Doubt == appeal.Doubt {
-				s.history.accept(theirs.Verdict)
+			s.history.hearing.take(theirs.Told)
+			if v := theirs.Verdict; v != nil && v.Doubt == appeal.Doubt {
+				if s.history.accept(v); len(v.Commits) == 0 {
+					s.history.doubts.serversHeard(appeal.Doubt) // It is the word of a follower that knows of no ballot.
+				}
 			}
 			theirs.Since = asked - min(asked, uint64(theirs.Age/9*11)) // The other's clock may be slow.
 			return err == nil && !reminded && theirs.Seen.Shard == of.ID() && theirs.Since >= least && r.latest.CompareAndSwap(own, &theirs), err
 		})
+		s.history.doubts.serversHeard(appeal.Doubt)
 	}()
 }

@@ -56,7 +56,7 @@ type Config struct {
 	Address, Dir string
 	// CacheBytes sizes the embedded engine's block cache. The default is 256 MiB.
 	CacheBytes int64
-	// KeepMark is as in replica.Config.
+	// KeepMark is as in replica.Config. The server then keeps its last commit there too, on either engine.
 	KeepMark bool
 
 	// Postgres is the connection string of the shard's database.
@@ -109,7 +109,9 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	relay := newRelay()
+	told := openLastTold(config)
+	defer told.close()
+	relay := newRelay(told)
 	storage, err := open(config, listener, relay)
 	if err != nil {
 		return err
@@ -122,7 +124,8 @@ func Run(ctx context.Context, config Config) error {
 	s.lockWaits = lockWaits{submit: s.writes.add, unblock: s.unblock, queues: map[kv.Key]*lockQueue{}, reserved: map[kv.Key]reservation{}}
 	s.resolver.due = make(chan struct{}, 1)
 	s.backups.cluster, s.backups.vacate = config.Credential.Cluster(), config.Vacate
-	s.history.dir = dir
+	s.history.dir, s.history.told = dir, told
+	s.history.hearing.take(told.testimony())
 	s.history.reminders.expected.Store(config.Announce != nil)
 	s.history.reminders.staleBefore = kv.Stopwatch()
 	s.history.waiting.Store(&errHearing)

@@ -38,6 +38,8 @@ type Reminder struct {
 	Since uint64 `cbor:",omitempty"`
 	// Age, in the reply to OpRecall, is the time since then.
 	Age time.Duration `cbor:",omitempty"`
+	// Told, in that reply, is the latest commit of which the server has told a client, even before it last started.
+	Told kv.Testimony `cbor:",omitzero"`
 	// Granted is a Bid that the server has made, if the Grantor has granted that.
 	Granted Bid `cbor:",omitzero"`
 	// Verdict, if set, answers a Doubt that the server has raised.

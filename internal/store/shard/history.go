@@ -18,7 +18,7 @@ import (
 // failover may take one of them down too. That one checks its last commit when it returns.
 //
 // The managers and the shard's clients are witnesses too, in case every server has gone back with the database.
-// For an embedded shard they are the only ones. Its clock starts anew with each leader.
+// For an embedded shard, they and the memory of the servers' hosts are the only ones. Its clock starts anew with each leader.
 
 const (
 	// startKey is the row with the kv.Mark at which the rows stood when each of their clocks ended, latest first.
@@ -167,6 +167,13 @@ func (b *Batch) CheckHistory(commits ...kv.Mark) {
 func (b *Batch) stopIfLacking(commits ...kv.Mark) (lacking bool) {
 	if lacking = b.watched() && slices.ContainsFunc(commits, b.lacks); lacking {
 		b.stop()
+		// The managers may have gone back too. Their next generation must come after the witnesses', or it would be stopped in turn.
+		for _, commit := range commits {
+			if commit.Generation > b.settings.floor && b.lacks(commit) {
+				b.settings.floor = commit.Generation
+				b.saveSettings()
+			}
+		}
 	}
 	return lacking
 }
