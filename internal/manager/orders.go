@@ -67,7 +67,7 @@ func (d *dispatcher) pass() time.Duration {
 	d.began = true
 
 	common := control.Orders{Stores: d.stores.Map(), Managers: d.members(), ReportEvery: reportEvery(len(snapshot.Nodes))}
-	common.Revoked = d.Credential.Revocations()
+	common.Revoked, common.Generations = d.Credential.Revocations(), d.stores.Generations()
 	common.LostWrites, common.UpgradedShards = lost, d.stores.UpgradedShards()
 	common.SpareManagers = d.healer.round.Load().view.Spares(true)
 	common.ZoneContacts = zoneContacts(snapshot.Nodes)

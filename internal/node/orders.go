@@ -26,6 +26,7 @@ func (n *node) apply(orders control.Orders) {
 	n.opened = n.opened || !orders.Opening // Modules that come later cost a hop meanwhile, which is no reason to leave the proxies.
 	n.gateway.SetEvacuated(orders.Closed || !n.opened)
 	n.gateway.WithholdAnswers(orders.LostWrites)
+	n.store.SetGenerations(orders.Generations)
 	if orders.Stores != nil {
 		n.store.SetMap(orders.Stores)
 	}

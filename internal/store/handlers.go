@@ -39,7 +39,10 @@ func (s *server) register(server *rpc.Server) {
 	manage.OpTransfer.Handle(all, s.take)
 	manage.OpBegin.Handle(all, s.beginGeneration)
 	manage.OpLastCommit.Handle(all, s.history.lastCommit)
-	manage.OpRemind.Handle(all, s.history.remind)
+	manage.OpRemind.Handle(all, func(ctx context.Context, reminder manage.Reminder) (manage.Standing, error) {
+		s.peers.SetGenerations(reminder.Generations)
+		return s.history.remind(ctx, reminder)
+	})
 	manage.OpRecall.Handle(all, s.history.recall)
 	kv.OpSpaces.Handle(all, s.spaces)
 	manage.OpWallClock.Handle(all, func(context.Context, struct{}) (kv.Instant, error) { return kv.InstantOf(time.Now()), nil })
@@ -116,7 +119,7 @@ func (s *server) await(ctx context.Context, told kv.Testimony) (kv.Description, 
 		known := s.history.evidence()
 		err = s.viewAnyShard(ctx, nil, func(v *shard.View) {
 			d.Time, d.Instant, d.Holder.Shard, d.Stopped = v.Date(), v.Instant(), v.Settings().ID(), v.Stopped()
-			d.Format = v.Settings().Format
+			d.Format, d.ListedIn = v.Settings().Format, kv.ListedIn(v.Settings().Generation)
 			d.Descends = v.NeedsReminder(false) && !v.Unchecked(told.Commits...)
 			if d.Doubtful = known.unproven(v); known.hearing && v.NeedsReminder(known.expected) {
 				early = errHearing

@@ -244,6 +244,7 @@ func (m *member) apply(old, now control.ProcessOrders) {
 	if now.Revoked != old.Revoked {
 		m.credential.Revoke(now.Revoked)
 	}
+	m.store.SetGenerations(now.Generations)
 	if now.Stores != old.Stores {
 		m.store.SetMap(now.Stores)
 	}

@@ -36,6 +36,8 @@ type Orders struct {
 	Succeeded bool `cbor:",omitempty"`
 	// LostWrites lists the shards that lack writes. It makes the gateway withhold stored answers, which may report those.
 	LostWrites []kv.ShardID `cbor:",omitempty"`
+	// Generations keeps the node and its processes from store servers that an operator has given up.
+	Generations kv.Generations `cbor:",omitempty"`
 	// UpgradedShards tells a build of release.OldestBuild which shards no older server may serve.
 	// This release refuses such a server when it connects.
 	UpgradedShards []kv.ShardID `cbor:",omitempty"`

@@ -51,7 +51,7 @@ func (l *Link) order(orders control.Orders) {
 	gap := min(time.Duration(len(l.fleet.nodes))*gapPerMachine, longestGap)
 	switch l.deferred = nil; {
 	case l.wanted.Sequence == 0 || l.wanted.Warning || l.wanted.Recall != orders.Recall || !slices.Equal(l.wanted.LostWrites, orders.LostWrites) ||
-		!slices.EqualFunc(l.wanted.Versions, orders.Versions, sameStage):
+		!maps.Equal(l.wanted.Generations, orders.Generations) || !slices.EqualFunc(l.wanted.Versions, orders.Versions, sameStage):
 		gap = 0
 	case same(l.wanted, orders, sameVersion):
 		return

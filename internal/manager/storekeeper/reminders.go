@@ -75,6 +75,7 @@ func (k *Keeper) reminderFor(shards *kv.Map, shard int) manage.Reminder {
 	reminder := manage.Reminder{Seen: k.progress.seen(shards.ID(shard)), Lasting: true, Recent: !k.progress.stale(shards.ID(shard))}
 	logged, _ := progressKey.Get(k.leader.Log()) // logProgress reports an error.
 	reminder.Logged, reminder.Fence = logged[shards.ID(shard)].Seen, logged[shards.ID(shard)].Fence
+	reminder.Generations = k.Generations()
 	present := shards.Present()
 	at := slices.Index(present, shard)
 	others := slices.Concat(present[at+1:], present[:at])

@@ -45,6 +45,7 @@ type Client struct {
 
 	mu          sync.Mutex // held to replace routes
 	routes      atomic.Pointer[routes]
+	generations atomic.Pointer[Generations]
 	incarnation uint64 // of the next link
 }
 

@@ -62,6 +62,9 @@ func (h Holder) Check(want ShardID, listed []string) error {
 // so that the next one looks the server's name up again.
 func (s *search) verify(p *path) error {
 	err := p.description.Holder.Check(s.id, s.listed)
+	if err == nil && s.superseded(p) {
+		err = errSuperseded
+	}
 	if err != nil {
 		p.conn.Close()
 	}

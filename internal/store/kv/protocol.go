@@ -54,6 +54,8 @@ type Description struct {
 	Waiting string `cbor:",omitempty"`
 	// Stopped, in the reply to OpAwait, is as in Inspection.
 	Stopped bool `cbor:",omitempty"`
+	// ListedIn, in the reply to OpAwait, is that of the shard's generation. v0.9.0 leaves it 0.
+	ListedIn uint64 `cbor:",omitempty"`
 	// Doubtful, in the reply to OpAwait, is as in Inspection.
 	Doubtful bool `cbor:",omitempty"`
 	// Receipts, in the reply to OpAwait, means that its followers may relay them.

@@ -202,6 +202,10 @@ func (s *search) adopt(p *path) {
 	if s.ctx.Err() != nil {
 		return
 	}
+	if s.superseded(p) { // The client has been told so since p was verified.
+		s.end()
+		return
+	}
 	s.noteHistory(p.description)
 	s.relays.offered.Store(p.description.Receipts)
 	if p.description.Receipts && s.client.dialer.Datagrams != nil {

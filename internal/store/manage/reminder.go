@@ -29,6 +29,8 @@ type Reminder struct {
 	Fence kv.Mark `cbor:",omitzero"`
 	// Others is the Seen of a few more shards. It is for managers that go back in time together with one of those.
 	Others []kv.Mark `cbor:",omitempty"`
+	// Generations is for the server's own calls to other shards.
+	Generations kv.Generations `cbor:",omitempty"`
 	// Lasting means that every later leader of the managers sends reminders too, so the shard may wait for them.
 	Lasting bool
 	// Recent means that the managers have not gone back in time since they last saw the shard serve, so they have lost no Fence.
