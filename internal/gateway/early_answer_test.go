@@ -1,90 +1,58 @@
 package gateway
 
 import (
-	"context"
+	"bufio"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
-	"net/http/httptest"
-	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
-// A countingClient counts the bytes of a body as they come.
-type countingClient struct {
-	*httptest.ResponseRecorder
-	got atomic.Int64
-}
-
-func (c *countingClient) Write(p []byte) (int, error) {
-	c.got.Add(int64(len(p)))
-	return len(p), nil
-}
-
-func TestAnAnswerIsNotWholeUntilItsHandlerReturnsOrFlushes(t *testing.T) {
-	for _, writes := range [][]int{{400_000}, {256 << 10, 32 << 10}, {300_000, 100_000, 64 << 10}, {1 << 20, 1}} {
+// A browser sends its request again if the upload breaks, unless the answer is an error.
+func TestASuccessLetsItsUploadEnd(t *testing.T) {
+	for status, whole := range map[int]bool{http.StatusOK: true, http.StatusForbidden: false} {
 		bubble.Test(t, func(t *testing.T) {
-			client, length := &countingClient{ResponseRecorder: httptest.NewRecorder()}, int64(0)
-			for _, size := range writes {
-				length += int64(size)
-			}
-			r := newRig(t, func(w http.ResponseWriter, _ *http.Request) {
-				w.Header().Set("Content-Length", fmt.Sprint(length))
-				for _, size := range writes {
-					if n, err := w.Write(make([]byte, size)); n != size {
-						t.Errorf("%d of %d bytes were written: %v", n, size, err)
-					}
+			r := newRig(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) })
+			near, far := net.Pipe()
+			r.serveLane(far)
+			const pieces = 8
+			piece, sent := make([]byte, 1<<20), make(chan error, 1)
+			go func() {
+				_, err := fmt.Fprintf(near, "PUT /app/a/ HTTP/1.1\r\nHost: h\r\nContent-Length: %d\r\n\r\n", pieces*len(piece))
+				for i := 0; i < pieces && err == nil; i++ {
+					time.Sleep(100 * time.Millisecond)
+					_, err = near.Write(piece)
 				}
-				if time.Sleep(routeTimeout / 2); client.got.Load() >= length {
-					t.Errorf("after writes of %v, the client has the whole answer while its handler runs", writes)
-				}
-			})
-			if r.ServeHTTP(client, httptest.NewRequest(http.MethodPost, "/only", nil)); client.got.Load() != length {
-				t.Errorf("after writes of %v, the client has %d bytes", writes, client.got.Load())
+				sent <- err
+			}()
+			laneClient{near, bufio.NewReader(near)}.receive()
+			if err := <-sent; (err == nil) != whole {
+				t.Errorf("after a %d, the upload ended with %v", status, err)
 			}
+			if rest, err := io.ReadAll(near); len(rest) > 0 || err != nil {
+				t.Errorf("the connection went on with %q, %v", rest, err)
+			}
+			r.expectRuns(1)
 		})
 	}
 }
 
-// The gateway tells such a client to close its connection, so that does not mean that it has given up.
-func TestAClientThatClosesAfterAWholeAnswerCancelsNothing(t *testing.T) {
-	for name, c := range map[string]struct {
-		method, length, body string
-		status               int
-		cancels              bool
-	}{
-		"no content":           {http.MethodPost, "", "", http.StatusNoContent, false},
-		"an empty body":        {http.MethodPost, "0", "", http.StatusAccepted, false},
-		"a whole body":         {http.MethodPost, "2", "ok", http.StatusOK, false},
-		"a part of a body":     {http.MethodPost, "3", "ok", http.StatusOK, true},
-		"a body of no length":  {http.MethodPost, "", "ok", http.StatusOK, true},
-		"the head of a stream": {http.MethodHead, "", "", http.StatusOK, true},
-	} {
-		bubble.Test(t, func(t *testing.T) {
-			connected, hangUp := context.WithCancel(t.Context())
-			defer hangUp()
-			cancelled := make(chan bool, 1)
-			r := newRig(t, func(w http.ResponseWriter, r *http.Request) {
-				if c.length != "" {
-					w.Header().Set("Content-Length", c.length)
-				}
-				w.WriteHeader(c.status)
-				fmt.Fprint(w, c.body)
-				w.(http.Flusher).Flush()
-				time.Sleep(routeTimeout / 4)
-				hangUp()
-				time.Sleep(routeTimeout / 4)
-				cancelled <- r.Context().Err() != nil
-			})
-			func() {
-				defer func() { _ = recover() }() // A part of a body is broken off.
-				r.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(connected, c.method, "/app/a/b", nil))
-			}()
-			if got := <-cancelled; got != c.cancels {
-				t.Errorf("after %s, the handler was cancelled: %v", name, got)
-			}
-		})
+// HAProxy may drop an answer that it has yet to read when a write fails.
+func TestAnErrorLetsAProxysUploadEnd(t *testing.T) {
+	r := newRig(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) })
+	r.config.Proxies = must.Get(ParseProxies([]string{"127.0.0.1"}))
+	address, _ := r.listen(1)
+	conn := must.Have(net.Dial("tcp", address))(t)
+	defer conn.Close()
+	body := make([]byte, 32<<20) // more than the sockets hold
+	fmt.Fprintf(conn, "PUT /app/a/ HTTP/1.1\r\nHost: h\r\nX-Forwarded-For: 192.0.2.1\r\nContent-Length: %d\r\n\r\n", len(body))
+	must.Have(conn.Write(body))(t)
+	if line, err := bufio.NewReader(conn).ReadString('\n'); line != "HTTP/1.1 403 Forbidden\r\n" {
+		t.Errorf("it got %q, %v", line, err)
 	}
 }

@@ -95,6 +95,7 @@ func (q *request) tryKeyed() (answered bool) {
 	claiming := time.Since(began)
 	if errors.Is(err, ledger.ErrUntraced) {
 		q.withholdOutcome(err)
+		return true
 	}
 	if err != nil {
 		book.Release(found.reservation)
@@ -164,7 +165,9 @@ func (q *request) replay(found hop) {
 		q.tell(problem)
 		return
 	}
-	if verdict.Version != 0 {
+	if q.overlap.forwarded && verdict.Version == q.version.number {
+		q.namesVersion = true // The answer is this attempt's own, and so no replay.
+	} else if verdict.Version != 0 {
 		q.w.Header().Set(OriginalVersionHeader, strconv.FormatUint(verdict.Version, 10))
 	}
 	switch answer, err := relay.DecodeAnswer(verdict.Answer); {

@@ -105,13 +105,20 @@ func (id *identity) claim(ctx context.Context, key kv.Key, fingerprint ledger.Fi
 	return attempt, found, err
 }
 
-// withholdOutcome breaks the connection or stream of a request whose key the gateway could not trace. It may be a first
+// withholdOutcome ends a request whose key the gateway could not trace, as a proxy would if the gateway died. It may be a first
 // attempt that has run, so it cannot be refused. It may be the retry of one that was done, so it cannot be called unknown.
 func (q *request) withholdOutcome(cause error) {
 	cause = fmt.Errorf("%w; %w", q.overlap.err, cause)
 	q.gateway.warn(q.r, unknown, cause)
-	q.record(unknown, "the connection was broken with no outcome: "+cause.Error(), route.MachineOf(cause))
-	panic(http.ErrAbortHandler)
+	q.record(unknown, "it was given no outcome: "+cause.Error(), route.MachineOf(cause))
+	if q.r.ProtoMajor != 1 {
+		panic(http.ErrAbortHandler) // gRPC would read a 502 as it does a refusal.
+	}
+	// A client sends a request again by itself if a kept connection just closes, and would report only that attempt's refusal.
+	q.outcome, q.status = unknown, http.StatusBadGateway
+	q.w.Header().Set("Connection", "close")
+	q.w.Header().Set(RequestIDHeader, q.id[0])
+	http.Error(q.w, "this gateway cannot reach the store, so it cannot tell what became of the request; send it again, unchanged", q.status)
 }
 
 func (id *identity) mayOverlap(ctx context.Context) bool {

@@ -259,6 +259,18 @@ func TestARequestThatRanIsNotRefusedWhenItsReplyAndTheLeaseAreLost(t *testing.T)
 	})
 }
 
+func TestAnAnswerThatOnlyTheStoreHasIsNoReplayToItsOwnAttempt(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := newOverlapRig(t, booked)
+		r.processStore = lastPostStore{r.ofProcess, func() {
+			time.Sleep(kv.ReceiptTimeout)
+			r.versions[1].router.(twice).conn.Close()
+		}}
+		r.expect(r.book("k"), http.StatusOK, "done", VersionHeader, "1", OriginalVersionHeader, "")
+		r.expectRuns(1)
+	})
+}
+
 func TestAGatewayStopsOverlappingWhileThatFails(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		r := newOverlapRig(t, booked)

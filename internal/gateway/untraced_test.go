@@ -55,16 +55,6 @@ func (r *overlapRig) cutOff() *cutOffStore {
 	return store
 }
 
-// outcomeOfBooking returns "" if the connection is broken.
-func (r *overlapRig) outcomeOfBooking(key string) string {
-	defer func() {
-		if p := recover(); p != nil && p != http.ErrAbortHandler { //nolint:errorlint // as net/http compares it
-			panic(p)
-		}
-	}()
-	return r.book(key).Header().Get(OutcomeHeader)
-}
-
 func onEachKindOfRoute(t *testing.T, handler http.HandlerFunc, test func(*testing.T, *overlapRig)) {
 	bubble.Test(t, func(t *testing.T) { test(t, newOverlapRig(t, handler)) })
 	bubble.Test(t, func(t *testing.T) { test(t, newAtomicRig(t, handler)) })
@@ -75,8 +65,8 @@ func TestAGatewayThatCannotTraceAKeyGivesNoOutcome(t *testing.T) {
 		r.mustBook("k", "booked")
 		store := r.cutOff()
 		r.expect(r.post("/only", "cargo", keyHeader, "k", "Retry-Attempt", "1"), http.StatusServiceUnavailable, "refused")
-		if got := r.outcomeOfBooking("k"); got != "" {
-			t.Errorf("a key that was done is told %s", got)
+		if got := r.book("k"); got.Code != http.StatusBadGateway || got.Header()[OutcomeHeader] != nil {
+			t.Errorf("a key that was done is told %d %s", got.Code, got.Header()[OutcomeHeader])
 		}
 		store.down.Store(false)
 		r.mustBook("k", "booked")
@@ -107,7 +97,7 @@ func TestARepeatWhoseProcessIsLostIsToldThatTheFirstAttemptRuns(t *testing.T) {
 	})
 }
 
-func TestNoResponseReachesTheClientOfAKeyThatCannotBeTraced(t *testing.T) {
+func TestAKeyThatCannotBeTracedGetsNothingThatAClientWouldResendUnseen(t *testing.T) {
 	for name, major := range map[string]int{"HTTP1": 1, "HTTP2": 2} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -117,9 +107,14 @@ func TestNoResponseReachesTheClientOfAKeyThatCannotBeTraced(t *testing.T) {
 			address, client := r.listen(major)
 			request := must.Get(http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+address+"/only", strings.NewReader("cargo")))
 			request.Header.Set(keyHeader, "k")
-			if response, err := client.Do(request); err == nil {
-				response.Body.Close()
-				t.Errorf("got %s with %v", response.Status, response.Header)
+			response, err := client.Do(request)
+			if (err == nil) != (major == 1) {
+				t.Fatalf("got %v and %v; only an HTTP/2 stream may be reset", response, err)
+			}
+			if err == nil {
+				if response.Body.Close(); response.StatusCode != http.StatusBadGateway || response.Header[OutcomeHeader] != nil {
+					t.Errorf("got %s with %v", response.Status, response.Header)
+				}
 			}
 		})
 	}

@@ -6,10 +6,10 @@
 - **Cause:** A gateway [sends a keyed request beside its claim](../overlapped-claims.md), unless it has `Retry-Attempt`. If it then heard from neither the process nor the store, it went on as if the claim had won.
   A first attempt may have run, so it must not say `refused`, and it cannot tell a retry from one.
 - **Fix:** A gateway gives an outcome only for a key whose holder it knows. If the process tells nothing, `Ledger.Trace` asks the store whose the key is, for up to 10 s, which is as long as storing `unknown` took before.
-  If the store stays silent, the gateway breaks the connection, or the HTTP/2 stream. The Go client and both shipped proxies already take that for "may have run", and never for a refusal.
+  If the store stays silent, the gateway answers 502 with no outcome, or resets the HTTP/2 stream. The Go client and both shipped proxies already take that for "may have run", and never for a refusal.
 - **Options:** To claim first costs every keyed request a round trip, of six for an atomic booking. To overlap only a request that says that it is a first attempt costs that for every client but ours.
-  A 504 with no outcome would read as `unknown` to anyone who goes by the status. A broken connection tells the client as little as `unknown` did, but it takes back nothing, and it is what the gateway's death would have given.
-- **Cost:** None without a fault. A first attempt that loses its process, and the store for 10 s, gets a broken connection in place of a 504.
+  A 504 with no outcome would read as `unknown` to anyone who goes by the status. A closed connection was tried first, and [clients resent it unseen](withheld-outcome-is-resent-and-refused.md). A 502 tells the client as little as `unknown` did, but it takes back nothing.
+- **Cost:** None without a fault. A first attempt that loses its process, and the store for 10 s, gets a 502 in place of a 504.
 - **The other ways to an outcome** were read for the same mistake. A claim that is not overlapped fails as a refusal, and a reply or a stream from the process proves that the claim won. Three things changed:
   - A retry that lost its process, while another attempt had the key, was told `unknown`. It is now told `running`, or is refused.
   - The replay of an answer with trailers, through a proxy that drops them, was `unknown` although the key had been told `done` by another way. It is now refused.
