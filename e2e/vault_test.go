@@ -20,7 +20,7 @@ func TestAnImportRunsWhereTheTablesModuleIsOpen(t *testing.T) {
 	c := startEmpty(t, local.Options{Machines: 1})
 	c.ok("deploy", binary, "--judge-for", "0")
 	note := func() string {
-		response := must.Have(http.Get(c.Gateways()[0] + "/notes/k"))(t)
+		response := must.Have(http.Get(c.Gateways()[0] + "/notes/k"))(t) //nolint:bodyclose // The next line does.
 		defer response.Body.Close()
 		return string(must.Have(io.ReadAll(response.Body))(t))
 	}

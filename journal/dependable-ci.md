@@ -10,6 +10,15 @@
 
 The checks with real processes now run before the compilers and simulations, and each log is printed when its check ends. The 55 mutants of the rollout simulation, which no script ran, are a check.
 
+## What the first runs found
+
+| Failure | Cause | Change |
+| --- | --- | --- |
+| The trial: "the only attempt got a replay" | [A fault of the product](bugs/first-attempt-is-called-a-replay.md) | Fixed |
+| `TestSlowClientsOfOneRouteLeaveRoomForTheOthers` | A node with 8,192 streams held 511 to 517 MiB, and may hold 512. It had passed by a megabyte | A stream no longer keeps two buffers of 4 KiB that it never uses |
+| `TestAnElectionOpensNoConnection` | The first search and the idle connections can both dial one manager. The test counted the second dial when it arrived, and so blamed an election | It counts dials as they begin, from when all three connections are held |
+| `TestAWriteIsRefusedOnlyIfItCannotHaveArrived` | It allows one more write on a connection that a starved client has yet to give up, but knew that write by one wording of its error | It goes by `ErrUnknown`, and still allows only one |
+
 ## Options that lost, for the detector's crash
 
 - **One thread for a whole package,** by an `init` function. It edits no test, but `internal/store` has 177 parallel tests in real time, which would starve.

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/agent/table"
@@ -14,6 +13,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/memory"
+	"github.com/placewell/placewell/internal/testing/bubble"
 	"github.com/placewell/placewell/state"
 	"github.com/placewell/placewell/state/statetest"
 )
@@ -32,7 +32,7 @@ func (s *scanCounter) Map() *kv.Map {
 }
 
 func TestASweepThatMeetsABadRecordSaysSoAndRests(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		store, names := &scanCounter{Store: memory.New()}, statetest.NewTable[string]("surnames")
 		old := table.NewSession(table.Config{Store: store, Tables: []table.Any{names}})
 		defer old.Close()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"os"
-	"strings"
 	"testing"
 	"time"
 
@@ -90,7 +89,7 @@ func TestAWriteIsRefusedOnlyIfItCannotHaveArrived(t *testing.T) {
 	// A client that is starved of CPU is late to give its connection up, and sends the next write too.
 	unsent := "second"
 	err := write(unsent)
-	if errors.Is(err, outcome.ErrUnknown) && strings.Contains(err.Error(), "connection lost") {
+	if errors.Is(err, outcome.ErrUnknown) {
 		unsent = "third"
 		err = write(unsent)
 	}

@@ -121,6 +121,7 @@ func (c *conn) handOver(read string, first chan *borrowedWriter) *handover {
 	_ = c.watcher.join() // any other error comes again
 	_ = c.SetReadDeadline(time.Time{})
 	h := &handover{Conn: c.Conn, again: append([]byte(read), c.unread...), first: first, earlier: c.answered}
+	c.unread = nil // A stream may keep the connection for hours, and thousands of them must fit in a node.
 	h.taken, h.take = context.WithCancel(context.Background())
 	open := &c.server.open
 	h.closed = sync.OnceFunc(func() { open.Add(-1) })

@@ -30,18 +30,20 @@ func TestAnElectionOpensNoConnection(t *testing.T) {
 			return Leadership{Leading: now == int32(i), Leader: addresses[now], Address: addresses[i]}, nil
 		})
 		opWho.Handle(mux, func(context.Context, struct{}) (int32, error) { return int32(i), nil })
-		server.Handle("fleet", []pki.Role{pki.Manager}, func(context.Context, rpc.Peer) rpc.Handler {
-			opened.Add(1)
-			return mux.Serve
-		})
+		server.Handle("fleet", []pki.Role{pki.Manager}, mux.Accept)
 		go func() { _ = server.Serve(listener) }()
 		defer server.Close()
 	}
 
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
+	// A dial counts as it begins, since the first search and the idle connections may both dial one manager.
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		opened.Add(1)
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
 	finder := Finder{
-		Dialer: &rpc.Dialer{Credential: credential},
+		Dialer: &rpc.Dialer{Credential: credential, Network: dial},
 		Target: rpc.Target{Role: pki.Manager, Service: "fleet"}, Managers: func() []string { return addresses },
 	}
 	successors := []int32{1, 1, 2, 0} // one is elected twice running
@@ -50,7 +52,8 @@ func TestAnElectionOpensNoConnection(t *testing.T) {
 		if who, err := opWho.Call(ctx, link.Leader, struct{}{}); err != nil || who != leader.Load() {
 			t.Errorf("a session with manager %d while %d leads: %v", who, leader.Load(), err)
 		}
-		for ; before < int32(len(addresses)) && ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		if before == 0 {
+			must.Eventually(t, "every manager is connected", func() bool { return len(link.Followers()) == len(addresses)-1 })
 			before = opened.Load()
 		}
 		if len(successors) == 0 {

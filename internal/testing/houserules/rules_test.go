@@ -157,3 +157,16 @@ func TestFilesAreShort(t *testing.T) {
 		}
 	}
 }
+
+// Under the race detector, a bubble that has several threads can crash it.
+func TestEveryBubbleIsMadeByPackageBubble(t *testing.T) {
+	for _, s := range sources(t, ".") {
+		for node := range ast.Preorder(s.File) {
+			if selector, ok := node.(*ast.SelectorExpr); ok && selector.Sel.Name == "Test" && !within(s.path, "internal/testing/bubble") {
+				if from, ok := selector.X.(*ast.Ident); ok && from.Name == "synctest" {
+					t.Errorf("%s calls synctest.Test; call bubble.Test", s.path)
+				}
+			}
+		}
+	}
+}
