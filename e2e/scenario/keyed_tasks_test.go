@@ -120,7 +120,7 @@ func TestKeyedTasksKeepTheirOrderThroughMovesSweepsAndRestores(t *testing.T) {
 			must.Pass(t, r.restore("store", "store"))
 			r.commit("/keyed/mover/6/0s")
 			r.ok("task", "retry", plainTask, "--all")
-			r.awaitBacklog(queue.Backlog{Kind: plainTask, Held: 1, Waiting: 3})
+			r.awaitBacklog(queue.Backlog{Kind: plainTask, Held: 3, Waiting: 1})
 			r.ok("task", "resume")
 			r.awaitOrder("1 2 3 4 5 1 2 3 4 6")
 		})
