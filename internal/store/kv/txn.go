@@ -43,8 +43,8 @@ var (
 	ErrAborted = outcome.Refused("the transaction took over %v, may have deadlocked or was interrupted by a recovery, and wrote nothing", MaxTxnTime)
 	// ErrLongWait ends a step that has waited for MaxLockWait.
 	ErrLongWait = outcome.Refused("other transactions have kept the key locked for %v", MaxLockWait)
-	// ErrOldFormat refuses transactions and counters at a shard whose rows are not yet in DatedFormat.
-	ErrOldFormat = outcome.Refused("transactions, counters and tasks wait until the managers have raised the format of the shard's rows; see `placewell status`")
+	// ErrOldFormat refuses an operation at a shard whose rows are not yet in the format that it needs.
+	ErrOldFormat = outcome.Refused("this operation must wait until the managers have raised the format of the shard's rows; see `placewell status`")
 )
 
 // A Txn names a transaction. It is a plain value, so any process that is given it can act for the transaction.

@@ -1,5 +1,5 @@
 // Package knownbug marks a test as an expected failure. The test runs and shows
-// a bug that docs/known-issues.md describes, and the suite still passes.
+// a bug that the README describes, and the suite still passes.
 //
 // A test's set-up fails it in the usual way. Only the check of the right
 // behaviour is handed to this package, as an error that is nil if it held.
@@ -12,7 +12,7 @@ import "testing"
 func Expect(t testing.TB, name string, wrong error) {
 	t.Helper()
 	if wrong == nil {
-		t.Errorf("the known bug %s did not show: assert the right behaviour, and remove it from docs/known-issues.md", name)
+		t.Errorf("the known bug %s did not show: assert the right behaviour, and remove it from the README's known issues", name)
 		return
 	}
 	t.Logf("expected failure, %s: %v", name, wrong)
