@@ -11,6 +11,17 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [check-proxy](check-proxy.md) | The proxy through deploys, reloads and restarts |
 | [check-older-managers](check-older-managers.md) | What managers with an older log can and cannot destroy |
 | [correctness-costs](correctness-costs.md) | What those fixes cost in time |
+| [dependable-ci](dependable-ci.md) | Why CI failed now and then, and what ended each cause |
+| [release-after-refused-work](release-after-refused-work.md) | What had changed under the formats of v0.9.0, and how v0.10.0 tells them apart |
+| [where-a-tables-code-runs](where-a-tables-code-runs.md) | Every place that decodes a stored value, and how the runtime learns which module uses a table |
+| [never-guess-bytes](never-guess-bytes.md) | When a build understands a type's stored bytes, and what no rule can end |
+| [import-and-export](import-and-export.md) | One write path, a holder for each batch, and an exact export |
+| [staged-commit-readers](staged-commit-readers.md) | Every reader that may meet a staged commit, and what it does |
+| [plain-task-ids](plain-task-ids.md) | Deriving a task's ID only from plain data |
+| [true-trials](true-trials.md) | What a copy may be given, what counts as tried, and how copies are paced |
+| [restarts](restarts.md) | A restart has the standing of its build |
+| [schedule-periods](schedule-periods.md) | Why the managers say since when a schedule has served |
+| [second-pass-for-all](second-pass-for-all.md) | Why every request that is not safe to repeat passes through HAProxy twice |
 | **The whole** | |
 | [short-manual](short-manual.md) | How the manual lost a third of its words while it gained seven features' pages |
 | [details](details) | Rare cases, exact thresholds and single runs that the manual no longer lists |

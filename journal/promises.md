@@ -2,7 +2,7 @@
 
 This lists the promises of the brief and of Placewell's manual for v0.9.0, at commit 54b05322. The list is model-labelled: a model
 extracted and worded each line. Where a line and its source differ, the source counts. [check-promises](check-promises.md) says which were checked on a running system.
-Each line has a stable id, the promise, and its source. Benchmark figures are left out. Read each promise with the exceptions in section (1), and with the [known issues](../docs/known-issues.md).
+Each line has a stable id, the promise, and its source. Benchmark figures are left out. Read each promise with the exceptions in section (1), and with the [known issues](../README.md#known-issues).
 
 A line that says v0.9.0 was written from today's manual. The others are from v0.7.0, or from v0.5.0 if they cite a heading, which may have moved to another page.
 Those on versions, keys, HTTP, tables, transactions, tasks, zones, backups, deploys and recovery were read beside today's manual, and rewritten where it says something else.
