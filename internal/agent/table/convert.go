@@ -68,35 +68,14 @@ func (d *Declaration) read(s stored) any {
 // edit returns the record that follows old once change has been given its value. With whole, change
 // replaces the value without looking at it, as Put does.
 func (d *Declaration) edit(old []byte, use schema.Use, whole bool, change func(value any) error) ([]byte, error) {
-	s, err := d.open(old, use, whole)
-	if err != nil {
-		return nil, err
-	}
-	// The stored value is encoded before a conversion or the program can change it.
-	var before []byte
-	if s.place > 0 {
-		if before, err = d.forms[s.place].encode(s.value); err != nil {
-			return nil, err
+	return d.replace(old, use, whole, func(s stored) ([]byte, int, error) {
+		value := d.read(s)
+		if err := change(value); err != nil {
+			return nil, 0, err
 		}
-	}
-	value := d.read(s)
-	if err := change(value); err != nil {
-		return nil, err
-	}
-	data, err := d.forms[0].encode(value)
-	if err != nil {
-		return nil, err
-	}
-	if s.place > 0 {
-		if _, err := d.convert(before, s.place, 0); err != nil {
-			return nil, err
-		}
-	}
-	next, err := d.write(data, 0, s, use, whole)
-	if err == nil && d.onlyReorders(s, old, next) {
-		return old, nil
-	}
-	return next, err
+		data, err := d.forms[0].encode(value)
+		return data, 0, err
+	})
 }
 
 // write returns the record that follows s, and holds data, which has the schema d.forms[from].

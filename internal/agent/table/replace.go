@@ -3,7 +3,6 @@ package table
 import "github.com/placewell/placewell/internal/cluster/schema"
 
 // replace returns the record that follows old once it has a new value, which give encodes in the schema d.forms[place].
-// It takes the steps of edit, for a value that is already encoded.
 func (d *Declaration) replace(old []byte, use schema.Use, whole bool, give func(stored) (data []byte, place int, _ error)) ([]byte, error) {
 	s, err := d.open(old, use, whole)
 	if err != nil {
