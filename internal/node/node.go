@@ -126,7 +126,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	locks, err := supervisor.OpenLocks(config.Member.Dir)
+	locks, err := supervisor.OpenLocks(config.Member.Dir, config.Machine.Address)
 	if err != nil {
 		return err
 	}

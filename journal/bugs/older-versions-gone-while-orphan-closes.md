@@ -10,5 +10,5 @@
 - **Wrong guess:** My first two scripts killed the node as `Close` began, and showed nothing. The rollout then waits out the dead node's lease, which outlasts the orphan.
 - **Cost:** Two empty files in the node's directory, and a field in the status that managers of v0.5.0 ignore. With the library of v0.5.0 a helper inherits the lock too,
   and counts as an orphan once its node has been killed.
-- **What is left:** A node cannot know of orphans if the killed node ran v0.5.0, or had another directory or one that has since been emptied. They exit within 2 s unless they are paused.
+- **What is left:** A killed node whose directory was emptied or changed is [covered since](emptied-node-hides-older-version.md).
 - **Tests:** `TestANodeKnowsOfEarlierNodesProcessesUntilTheyExit` and `TestAnOrphanedProcessHoldsBackAloneAndADrain`.

@@ -73,7 +73,7 @@ func TestANewNodeReleasesWhatOnlyADeadOneLeftInTheIdleClass(t *testing.T) {
 	_, ofLiving := startIdleHelper(t, script)
 	_, orphan := startIdleHelper(t, script)
 	must.Pass(t, unix.Prlimit(orphan, markLimit, &unix.Rlimit{Cur: deadNode << 32, Max: unix.RLIM_INFINITY}, nil))
-	must.Get(OpenLocks(t.TempDir())).Close()
+	must.Get(OpenLocks(t.TempDir(), t.Name())).Close()
 	if !inClass(orphan, unix.SCHED_NORMAL) {
 		t.Error("a dead node's program is still in the idle class")
 	}
@@ -93,7 +93,7 @@ func TestANewNodeReleasesADeadOnesDaemonWhoseLimitsWereReset(t *testing.T) {
 	needIdleClass(t)
 	p, daemon := startIdleHelper(t, "echo $(setsid "+unmarkedHelper+" &)")
 	setSlack(t, daemon, (p.classMark() + 1).slack()) // as if the process that marked it had gone
-	must.Get(OpenLocks(t.TempDir())).Close()
+	must.Get(OpenLocks(t.TempDir(), t.Name())).Close()
 	must.Eventually(t, "the daemon has left the idle class", func() bool { return inClass(daemon, unix.SCHED_NORMAL) })
 }
 

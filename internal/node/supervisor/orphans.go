@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -18,6 +19,8 @@ import (
 
 // The processes of a node that was killed take up to 2 s more to close their modules, or any time if they are paused.
 // Each has inherited the lock on a file of that node's, which is how the next node knows of them.
+// The managers take a node's word for every earlier one at its address until the machine reboots, whatever directory that had.
+// So a lock's name says for which address it is, and a node also looks for such locks among the files that processes have open.
 
 const (
 	// orphanWait bounds the wait, since a program that such a process started may have kept its lock.
@@ -37,13 +40,13 @@ type Locks struct {
 	earlier []*os.File
 }
 
-// OpenLocks opens the locks in a node's directory. It first waits for earlier processes that may have a module
+// OpenLocks opens the locks of the node with a directory and an address. It first waits for earlier processes that may have a module
 // which limits its replicas, since the node's first status would let that be opened again, here or elsewhere.
-func OpenLocks(dir string) (*Locks, error) { return openLocks(dir, orphanWait) }
+func OpenLocks(dir, address string) (*Locks, error) { return openLocks(dir, address, orphanWait) }
 
-func openLocks(dir string, limit time.Duration) (*Locks, error) {
+func openLocks(dir, address string, limit time.Duration) (*Locks, error) {
 	l := &Locks{}
-	if err := l.open(dir); err != nil {
+	if err := l.open(dir, prefixAt(address)); err != nil {
 		l.Close()
 		return nil, fmt.Errorf("cannot keep track of the node's processes: %w", err)
 	}
@@ -57,7 +60,31 @@ func openLocks(dir string, limit time.Duration) (*Locks, error) {
 	return l, nil
 }
 
-func (l *Locks) open(dir string) error {
+// prefixAt begins the names of the locks for an address, which is another in each network namespace.
+func prefixAt(address string) string {
+	network, _ := os.Readlink("/proc/self/ns/net") // Only Linux has any.
+	sum := sha256.Sum256([]byte(network + address))
+	return fmt.Sprintf("%s%x-", lockPrefix, sum[:8])
+}
+
+// inheritedLocks opens the locks with a prefix that running processes have, even if the files have been moved or deleted.
+func inheritedLocks(prefix string) (locks []*os.File) {
+	processes, _ := os.ReadDir("/proc") // Without it, only the directory tells.
+	for _, p := range processes {
+		link := fmt.Sprintf("/proc/%s/fd/%d", p.Name(), control.LockFD)
+		path, err := os.Readlink(link)
+		if err != nil || !strings.HasPrefix(filepath.Base(path), prefix) {
+			continue
+		}
+		if fd, err := unix.Open(link, unix.O_RDWR|unix.O_CLOEXEC, 0); err == nil { // Otherwise it has just exited.
+			locks = append(locks, os.NewFile(uintptr(fd), strings.TrimSuffix(path, " (deleted)")))
+		}
+	}
+	return locks
+}
+
+func (l *Locks) open(dir, prefix string) error {
+	l.earlier = inheritedLocks(prefix)
 	entries, err := os.ReadDir(dir)
 	if err != nil {
 		return err
@@ -71,10 +98,10 @@ func (l *Locks) open(dir string) error {
 			l.earlier = append(l.earlier, f)
 		}
 	}
-	if l.limited, err = os.CreateTemp(dir, lockPrefix+"*"+limitedSuffix); err != nil {
+	if l.limited, err = os.CreateTemp(dir, prefix+"*"+limitedSuffix); err != nil {
 		return err
 	}
-	if l.other, err = os.CreateTemp(dir, lockPrefix+"*"); err != nil {
+	if l.other, err = os.CreateTemp(dir, prefix+"*"); err != nil {
 		return err
 	}
 	return errors.Join(tryLock(l.limited), tryLock(l.other))

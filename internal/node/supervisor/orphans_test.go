@@ -17,7 +17,7 @@ func (l *Locks) abandon(t *testing.T) {
 
 func TestANodeWaitsForTheLastNodesLimitedModules(t *testing.T) {
 	f, dir := newFixture(t), t.TempDir()
-	f.config.Locks = must.Have(OpenLocks(dir))(t)
+	f.config.Locks = must.Have(OpenLocks(dir, dir))(t)
 	limited, free := f.version(1, control.Draining, 0), f.version(2, control.Serving, 0)
 	limited.Release.Program.Modules = []control.Module{{MaxReplicas: 1}}
 	f.order(limited, free)
@@ -27,17 +27,17 @@ func TestANodeWaitsForTheLastNodesLimitedModules(t *testing.T) {
 
 	const limit = 100 * time.Millisecond
 	began := time.Now()
-	must.Have(openLocks(dir, limit))(t).Close()
+	must.Have(openLocks(dir, dir, limit))(t).Close()
 	if time.Since(began) < limit {
 		t.Error("the next node did not wait")
 	}
 	f.order(free)
-	must.Have(openLocks(dir, time.Hour))(t).Close() // This hangs if it waits for the other version.
+	must.Have(openLocks(dir, dir, time.Hour))(t).Close() // This hangs if it waits for the other version.
 }
 
 func TestANodeKnowsOfEarlierNodesProcessesUntilTheyExit(t *testing.T) {
 	f, dir := newFixture(t), t.TempDir()
-	f.config.Locks = must.Have(OpenLocks(dir))(t)
+	f.config.Locks = must.Have(OpenLocks(dir, dir))(t)
 	f.order(f.version(1, control.Serving, 0))
 	f.await(1, running(1))
 	if f.config.Locks.Orphans() {
@@ -45,8 +45,8 @@ func TestANodeKnowsOfEarlierNodesProcessesUntilTheyExit(t *testing.T) {
 	}
 	f.config.Locks.abandon(t)
 
-	must.Have(OpenLocks(dir))(t).Close() // A node in between must not lose the trace.
-	next := must.Have(OpenLocks(dir))(t)
+	must.Have(OpenLocks(dir, dir))(t).Close() // A node in between must not lose the trace.
+	next := must.Have(OpenLocks(dir, dir))(t)
 	if !next.Orphans() {
 		t.Error("the next node knows nothing of the process")
 	}
