@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -12,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/placewell/placewell/internal/cluster/enrol"
-	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/replica/consensus"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
@@ -111,21 +109,6 @@ func credentialCommand() *cobra.Command {
 		return nil
 	}
 	return cmd
-}
-
-func bootstrapCommand() *cobra.Command {
-	return operateAsFounder(&cobra.Command{
-		Use:   "bootstrap",
-		Short: "Found the cluster, once, when all its managers run",
-		Args:  cobra.NoArgs,
-	}, func(ctx context.Context, o operator) error {
-		err := patiently(ctx, o.Bootstrap)
-		if errors.Is(err, replica.ErrBootstrapped) {
-			fmt.Fprintln(o.out, "the cluster exists already")
-			return nil
-		}
-		return o.report(err, "the cluster is founded; next, `placewell shard form` or `placewell shard add`")
-	})
 }
 
 // formerAuthority reads a manager's file, or returns nil if path is empty.

@@ -18,8 +18,11 @@ import (
 	"github.com/placewell/placewell/internal/manager/records"
 )
 
+const forgottenRevocations = "unless a store server or node remembers what was revoked, a revoked join token will work again, " +
+	"and every other operator will need a new credential"
+
 // operateAsFounder is operate for a command that founds the managers' group, which takes the signing key.
-func operateAsFounder(cmd *cobra.Command, run func(context.Context, operator) error) *cobra.Command {
+func operateAsFounder(cmd *cobra.Command, run func(context.Context, operator, foundingMark) error) *cobra.Command {
 	named := cmd.Flags().String("signing-key", "", "a manager's credential `file` (default: manager.json beside the operator's credential)")
 	return operate(cmd, func(ctx context.Context, o operator) (err error) {
 		path := *named
@@ -33,7 +36,7 @@ func operateAsFounder(cmd *cobra.Command, run func(context.Context, operator) er
 		if !o.SigningKey.Issued(o.Dialer.Credential) {
 			return fmt.Errorf("%s did not sign the operator's credential; name the managers' own manager.json with --signing-key", path)
 		}
-		return run(ctx, o)
+		return run(ctx, o, markBeside(path, o.Dialer.Credential.Identity().Cluster))
 	})
 }
 
@@ -49,12 +52,12 @@ func restoreManagersCommand() *cobra.Command {
 	cmd.MarkFlagsMutuallyExclusive("secrets", "keep-secrets")
 	cmd.MarkFlagsMutuallyExclusive("forget-shards", "take-over")
 	cmd.MarkFlagsMutuallyExclusive("config", "keep-config")
-	return operateAsFounder(cmd, func(ctx context.Context, o operator) error {
+	return operateAsFounder(cmd, func(ctx context.Context, o operator, mark foundingMark) error {
 		changes, err := o.restoredSettings(ctx, given)
 		if err != nil {
 			return err
 		}
-		fmt.Fprintln(o.out, "a credential that was revoked after this file was written will work again, unless a store server or node remembers that")
+		fmt.Fprintln(o.out, forgottenRevocations)
 		if *takeOver {
 			err = o.TakeOver(ctx, o.args[0], changes...)
 		} else {
@@ -63,6 +66,7 @@ func restoreManagersCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		mark.leave(o)
 		return o.reportStore(ctx, "the managers are restored")
 	})
 }

@@ -49,10 +49,12 @@ func (w *exitWatcher) pass() time.Duration {
 	unlisted, err := unlistedKey.Get(w.group.State())
 	if unlisted {
 		silent[notice.Subject{Kind: "old_version_may_run"}] = fmt.Sprintf(
-			"The managers were restored, and a machine that they do not list may still run a version before %d, so OlderVersionsGone stays false. "+
+			"The managers were restored or founded again, and a machine that they do not list may still run a version before %d, so OlderVersionsGone stays false. "+
 				"Once every machine is either listed or switched off, run `placewell remove --unlisted`.", version)
 	}
-	snapshot, exited := w.fleet.Snapshot(), err == nil && !unlisted
+	// The next leader sets unlistedKey for a past that this one has only just found.
+	restore, errRestore := w.unfinishedRestore()
+	snapshot, exited := w.fleet.Snapshot(), err == nil && !unlisted && errRestore == nil && restore == nil
 	for _, n := range w.inventory.machines(snapshot) {
 		if n.Exited() >= version-1 && !n.Orphans {
 			continue
@@ -61,7 +63,7 @@ func (w *exitWatcher) pass() time.Duration {
 		switch subject := (notice.Subject{Kind: "old_version_may_run", Machine: n.Machine.Name}); {
 		case n.Up && n.Orphans:
 			silent[subject] = "A process that an earlier node started still runs there, so OlderVersionsGone stays false until it exits. " +
-				"It holds a file named processes-* in the node's --dir."
+				"It has a file named processes-* open, from that node's --dir."
 		case !n.Up && !snapshot.Partial:
 			silent[subject] = fmt.Sprintf(
 				"It is down, and may still run a version before %d, so OlderVersionsGone stays false. If it is switched off for good, run `placewell remove`.",

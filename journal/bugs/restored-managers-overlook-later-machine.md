@@ -8,6 +8,6 @@
   nothing tells this from a fleet that never had the machine. Ending processes when a lease lapses would miss a paused machine, and
   [costs too much](older-versions-gone-while-old-runs.md).
 - **Cost:** One more command after each restore, for a program that uses the flag.
-- **What is left:** Managers that are founded again with no backup cannot know that they had a past, unless a store or a node that has served reaches them.
+- **What is left:** Managers that are founded again with no backup are [covered since](refounded-managers-overlook-old-machine.md), but for one case.
 - **Test:** `TestRestoredManagersAwaitTheWordOfAMachineThatJoinedAfterTheBackup`. As an expected failure it wanted a notice with the machine's name, which no
   manager can know. It now wants the notice without a name, and also checks a new leader, a new version and the command.

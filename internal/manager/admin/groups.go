@@ -17,7 +17,14 @@ import (
 
 // Bootstrap founds the cluster. Every manager must be running and empty. If it
 // exists already, the error is replica.ErrBootstrapped.
-func (c *Client) Bootstrap(ctx context.Context) error {
+func (c *Client) Bootstrap(ctx context.Context) error { return c.bootstrap(ctx) }
+
+// BootstrapAgain is Bootstrap for a cluster whose managers were lost. It is a restore from a backup that holds nothing.
+func (c *Client) BootstrapAgain(ctx context.Context) error {
+	return c.bootstrap(ctx, records.Restorer.Set(c.Dialer.Credential.Identity().Serial), records.Restored.Set(&records.Restore{}))
+}
+
+func (c *Client) bootstrap(ctx context.Context, writes ...records.Write) error {
 	if err := c.leaveCluster(ctx); err != nil {
 		return err
 	}
@@ -27,7 +34,7 @@ func (c *Client) Bootstrap(ctx context.Context) error {
 	if err := c.checkZones(ctx, c.Managers[0], Proposal{Managers: true, Members: c.Managers}); err != nil {
 		return err
 	}
-	first, err := c.firstCommand()
+	first, err := c.firstCommand(writes...)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package storekeeper
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -51,6 +52,9 @@ func (k *Keeper) discoverFrom(ctx context.Context, known *kv.Map) (*manage.Topol
 	}
 	adopted := topology.Map != k.shards.Load()
 	if adopted {
+		if err := k.noteEarlierManagers(); err != nil {
+			return nil, err
+		}
 		if err := k.replace(topology.Map, false); err != nil {
 			return nil, err
 		}
@@ -66,6 +70,18 @@ func (k *Keeper) discoverFrom(ctx context.Context, known *kv.Map) (*manage.Topol
 	k.topology.Store(&topology)
 	k.discovered.Ring()
 	return &topology, nil
+}
+
+// noteEarlierManagers is called before a map is taken from the store. If the log has never had one, other managers
+// set that store up. Their first version raised no floor, so this may be the only sign of it.
+func (k *Keeper) noteEarlierManagers() error {
+	if k.shards.Load() != nil || k.leader.Rollouts().Restored {
+		return nil
+	}
+	if forgotten, err := forgottenKey.Get(k.leader.Log()); err != nil || forgotten != 0 {
+		return err
+	}
+	return k.leader.Commit(records.Restored.Set(&records.Restore{}))
 }
 
 // latest returns the last topology, or nil if the map has changed since it was discovered.
@@ -91,9 +107,13 @@ func (k *Keeper) watch(ctx context.Context) error {
 	}
 	k.notices.update(k.leader.Notices, topology)
 	state, floor := k.leader.Rollouts(), topology.Floor()
-	if floor > state.Serving.Version || k.outlived() {
+	noted, err := records.Restored.Get(k.leader.Log())
+	if err != nil {
+		return err
+	}
+	if noted != nil || floor > state.Serving.Version || k.outlived() {
 		// The store or a node has seen versions that the log has not, and would refuse all of its.
-		err := k.leader.Commit(records.Restored.Set(&records.Restore{Above: floor}))
+		err := k.leader.Commit(records.Restored.Set(&records.Restore{Above: max(floor, cmp.Or(noted, &records.Restore{}).Above)}))
 		if err == nil {
 			k.leader.End(errors.New("the store or a machine has seen later versions than the managers"))
 		}
