@@ -11,5 +11,6 @@
 - **Not taken:** Adding each module to its logged holder would have covered only a limit of one.
 - **Wrong guess:** One stall was not enough to show it. The planner gives the layout back to the holder as it returns, unless another machine is changing, or is silent with a limited module.
 - **Cost:** Up to one more entry in the log for each start of such a module, and two for each stop.
-- **What is left:** A leader of v0.5.0 logs no list, so its successor goes by the layout. One whose disk is full leaves its last list. A manager of v0.5.0 ignores the list.
+- **What is left:** Nothing that we know of. A leader whose disk was full used to leave its last list. A decided plan is logged as a repair, which nearly full disks take. If the log refuses all the same, the nodes get no plan that adds a limited copy.
+  That was tried on a real cluster only for [a module that moves](new-leader-revives-moved-limited-copy.md).
 - **Test:** `TestANewLeaderCountsEveryLeasedCopy`, `TestANewLeaderGivesAnAbsentMachineNoCopyThatItWasWaitingFor` and `TestANodeKeepsItsOnlyCopyThroughAnElection`.

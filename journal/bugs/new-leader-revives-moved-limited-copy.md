@@ -9,5 +9,6 @@
 - **Not taken:** The layout cannot tell, since it may name the machine again before the old copy has heard anything. Reopening the module after every lapse
   of the lease would cost it its memory and its `Close` at each outage of the managers.
 - **Cost:** One more entry in the log each time that such a module moves.
-- **What is left:** A leader of v0.5.0 logs no name, and nor does one whose disk is full. The next leader then knows no more than the log does.
+- **What is left:** Nothing that we know of. A leader whose disk was full used to log no name. A decided plan is logged as a repair, which nearly full disks take. If the log refuses all the same, the nodes get no plan that adds a limited copy.
+  A tester, which is a model, ran this case with nearly full disks under all managers, and the numbers went on rising. Disks with no free byte were not tried.
 - **Test:** `TestAnOnlyCopyThatHasBeenSucceededMustCloseBeforeItRunsAgain`, `TestANewLeaderKeepsAnOnlyCopyThatHasNotMoved`, and the tester's script in both its modes.

@@ -9,5 +9,6 @@
 - **Not taken:** Logging the incarnation alone. Orders do not wait for the planner, so the old copy would have been leased until the planner's next step,
   and a namesake could have started a copy that the log knew nothing of.
 - **Cost:** A node that restarts gets such a module one step of the planner and one entry in the log later than its other modules.
-- **What is left:** A leader of v0.5.0 logs no holder, and one whose disk is full logs no new one. The next leader then knows no more than the log does.
+- **What is left:** Nothing that we know of. A leader whose disk was full used to log no new holder. A decided plan is logged as a repair, which nearly full disks take. If the log refuses all the same, the nodes get no plan that adds a limited copy.
+  A model ran this case once with nearly full disks under all managers and a change of leader, and the numbers went on rising. Disks with no free byte were not tried.
 - **Test:** `TestAnOnlyCopyMustCloseOnceANamesakeHasHadTheModule`, and `TestANodeKeepsItsOnlyCopyThroughAnElection` for a copy that must stay.
