@@ -29,3 +29,16 @@ An index of a table whose records are still converted keeps its epoch, since the
 ## What a restart does not inherit
 
 The judge compares a version with the one before it for some minutes after the verdict. A restart ends that comparison. A regression that was known by then keeps its notice until another deploy or a rollback.
+
+## The earlier binary with the serving settings
+
+A bad release whose secrets are not apart waits for an operator if it changes its binary, a text and another setting. The work on restarts tried to end that wait in two steps, and both were undone before any release.
+
+| Attempt | Why it failed |
+| --- | --- |
+| Give the earlier binary the serving file, less the lines that it does not know | A dropped line can be the one that narrows its neighbours. A guest lost `readonly = true`, and could write. |
+| Give it the whole serving file, if each binary knows all of the other's settings | Knowing a name is not agreeing on its meaning. A file that leaves out a setting and relies on a new default gets the earlier default. If that version was bad too, the next rollback joined the new texts to the earlier values, so a guest got the owner's mode. |
+
+The wrong guess was that the judge makes such a version safe. It sees errors and delays, and a grant that is too wide causes neither. The operator can end the wait for good with `secrets = "apart"`, which tells the runtime what it would otherwise guess.
+
+The step of v0.9.0 that keeps replaced texts can do the same harm, when it undoes a deploy of settings alone or one that adds a setting. It is still there, since bad releases that v0.9.0 undoes would otherwise wait too.

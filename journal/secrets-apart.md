@@ -27,9 +27,8 @@ The first plan was to refuse every rollback that would bring back a replaced tex
 Running the old binary with the whole serving file was the second plan. That silently drops a setting which only the old binary takes.
 
 So one step of about 25 lines remains: the earlier file, with each replaced string at its present value. It is used only where it yields no new mixture of the two files, or where the settings are the only thing that can be
-the fault. Otherwise a new host could meet an old port. What this gives up is the automatic rollback of a deploy that changes the binary, a text and another setting all at once. That then waited for an operator, unless the secrets were apart.
+the fault. Otherwise a new host could meet an old port. What this gives up is the automatic rollback of a deploy that changes the binary, a text and another setting all at once. That waits for an operator, unless the secrets are apart.
 
-That was a step back from v0.8.0, so the second plan returned for the one case in which it drops nothing: the release has removed no setting. The runtime runs the earlier binary with the serving file, less the lines that it does not know, and judges that.
-If it is bad too, the binaries are now the same, and the step above restores the other values. A release that also removes a setting, or adds one inside braces or a list, still waits for an operator.
+The second plan was tried again later, and [failed](restarts.md#the-earlier-binary-with-the-serving-settings).
 
 The change removed the merge, its writer, the ladder of rollbacks, the nodes' service for asking a binary about settings, and the notice `settings_put_back`.

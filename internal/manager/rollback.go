@@ -27,18 +27,6 @@ type aimed struct {
 	release control.Release
 }
 
-// A wish says who wants a rollback, and so what it may do with settings whose texts have been replaced since.
-type wish uint8
-
-const (
-	// plainly brings back no such text.
-	plainly wish = iota
-	// withSettings brings back the earlier file, whatever it holds.
-	withSettings
-	// byTheJudge is plainly, but may also keep all the serving values, since its result is judged and no operator is at hand.
-	byTheJudge
-)
-
 // rollBack carries out a rollback command. When it returns, no deploy that came before it can be cut to.
 func (r *leaderState) rollBack(ctx context.Context, request rollout.Request, d admin.Deploy) (admin.Rollout, error) {
 	a, err := r.aim(request, d)
@@ -91,10 +79,7 @@ func (r *leaderState) aim(request rollout.Request, d admin.Deploy) (a aimed, err
 	// An operator also asks for the earlier settings by going back to the same binary, or by undoing a rollback.
 	// That undoes a deploy, but no rotation of a secret.
 	implied := state.Undoes(request.Target) || state.BuildOf(request).Binary == state.Serving.Build.Binary
-	asked := plainly
-	if d.WithSettings || implied && !settings.Apart(r.settingsOf(state.Serving.Build.Origin)) {
-		asked = withSettings
-	}
+	asked := d.WithSettings || implied && !settings.Apart(r.settingsOf(state.Serving.Build.Origin))
 	a, err = r.aimAt(state, request, asked)
 	if err != nil {
 		return a, err
@@ -105,8 +90,8 @@ func (r *leaderState) aim(request rollout.Request, d admin.Deploy) (a aimed, err
 	return a, nil
 }
 
-// aimAt is aim for a request that has its target.
-func (r *leaderState) aimAt(state *rollout.State, request rollout.Request, asked wish) (a aimed, err error) {
+// aimAt is aim for a request that has its target. Asked says that the operator wants its settings, whatever they hold.
+func (r *leaderState) aimAt(state *rollout.State, request rollout.Request, asked bool) (a aimed, err error) {
 	if err := r.checkLibrary(request.Target); err != nil {
 		return a, fmt.Errorf("the build of version %d cannot be restored: %w", request.Target, err)
 	}
@@ -127,8 +112,8 @@ func (r *leaderState) aimAt(state *rollout.State, request rollout.Request, asked
 	a.request.Fresh = !bytes.Equal(next, r.configOf(earlier, state.Blue.Version))
 
 	var notes, kept []string
-	if asked != withSettings && !settings.Apart(earlier.Config) {
-		if a.release.Config, kept, err = r.withoutReviving(state, serving, earlier, asked); err != nil {
+	if !asked && !settings.Apart(earlier.Config) {
+		if a.release.Config, kept, err = r.withoutReviving(state, serving, earlier); err != nil {
 			return a, err
 		}
 	}
@@ -145,7 +130,7 @@ func (r *leaderState) aimAt(state *rollout.State, request rollout.Request, asked
 }
 
 // withoutReviving returns the settings for a rollback to a release whose secrets are not set apart, and names those whose texts do not go back.
-func (r *leaderState) withoutReviving(state *rollout.State, serving, earlier *control.Release, asked wish) (config []byte, kept []string, _ error) {
+func (r *leaderState) withoutReviving(state *rollout.State, serving, earlier *control.Release) (config []byte, kept []string, _ error) {
 	now := *serving
 	if now.Config = r.configOf(serving, state.Last+1); admin.IsSealed(now.Config) {
 		return nil, nil, fmt.Errorf("the serving settings are %w", admin.ErrSealed)
@@ -160,12 +145,6 @@ func (r *leaderState) withoutReviving(state *rollout.State, serving, earlier *co
 	// they are all that can be the fault. And a secret that was copied into a file could not be rotated.
 	if mixed == (serving.Binary == earlier.Binary) && !settings.Apart(serving.Config) && admin.Withdrawn(serving, &keeping) == nil {
 		return keeping.Config, withdrawn, nil
-	}
-	// If that is bad too, the next rollback finds the same binary, and only the settings can be the fault.
-	if asked == byTheJudge && serving.Binary != earlier.Binary {
-		if config, differing, fits := admin.KeepSettings(serving, earlier); fits {
-			return config, differing, nil
-		}
 	}
 	return nil, nil, admin.MayRevive(withdrawn, earlier.Version)
 }

@@ -15,7 +15,7 @@ func deployOver(t *testing.T, binary, before, after string) (*cluster, error) {
 	good, bad := judged(before), judged(after)
 	bad.Release.Program.Settings = []string{"m.key", "m.mode", "m." + answers500, "m.peers.host", "m.link.key", "m.link." + answers500}
 	good.Release.Program.Settings = append([]string{"m.banner", "m.peers.port"}, bad.Release.Program.Settings...)
-	bad.Release.Program.Settings = append(bad.Release.Program.Settings, "m.added")
+	bad.Release.Program.Settings = append(bad.Release.Program.Settings, "m.added", "m.peers.readonly")
 	c.deploy("b1", good)
 	c.deploy("b2", good)
 	_, err := c.Deploy(t.Context(), c.binary(binary), bad, nil)
@@ -46,31 +46,12 @@ func TestAFlagThatIsTheFaultGoesBackBesideARotatedKey(t *testing.T) {
 	})
 }
 
-func TestAReleaseThatChangesItsBinaryAKeyAndAFlagIsRolledBack(t *testing.T) {
-	for name, release := range map[string]struct{ binary, after, want string }{
-		"the binary is the fault": {brokenBinary, "m.key = 'new'\nm.mode = 2", "m.key = 'new'\nm.mode = 2"},
-		"it also adds a setting":  {brokenBinary, "m.added = 1\nm.key = 'new'\nm.mode = 2", "m.key = 'new'\nm.mode = 2"},
-		"the flag is the fault":   {"b3", "m.key = 'new'\nm.'" + answers500 + "' = true", `m.key = "new"`},
-	} {
-		t.Run(name, func(t *testing.T) {
-			simulate(t, func(t *testing.T) {
-				c, err := deployOver(t, release.binary, "m.key = 'leaked'", release.after)
-				c.mentions(err, "it was rolled back")
-				status := c.status()
-				c.equal(status.Rollouts[len(status.Rollouts)-1].Binary, status.Rollouts[1].Binary)
-				c.equal(string(must(c.Settings(t.Context()))(t).Text), release.want)
-				c.equal(c.noticeText("bad_release_serves"), "")
-			})
-		})
-	}
-}
-
 func TestAKeyStaysRotatedWhenAnotherTextIsTheFault(t *testing.T) {
 	for name, release := range map[string]struct{ binary, before, after string }{
 		"with the same binary":            {"b2", "m.key = 'leaked'\nm.mode = 'works'", "m.key = 'new'\nm.mode = '" + answers500 + "'"},
 		"with another binary":             {"b3", "m.key = 'leaked'\nm.mode = 'works'", "m.key = 'new'\nm.mode = '" + answers500 + "'"},
+		"a flag is the fault":             {"b3", "m.key = 'leaked'", "m.key = 'new'\nm.'" + answers500 + "' = true"},
 		"the binary has lost a setting":   {"b3", "m.key = 'leaked'\nm.banner = 1", "m.key = 'new'\nm.'" + answers500 + "' = true"},
-		"the key has another name":        {brokenBinary, "m.key = 'leaked'", "m.added = 'new'"},
 		"the key itself fails requests":   {"b2", "m.key = 'leaked'", "m.key = '" + answers500 + "'"},
 		"the earlier binary rejects it":   {brokenBinary, "m.key = 'leaked'", "m.key = '" + needsBroken + "'"},
 		"it was removed from a list":      {"b2", "m.key = ['a', 'leaked']", "m.key = ['a', '" + answers500 + "']"},

@@ -15,7 +15,7 @@ import (
 // undo queues the rollback of a version that was judged bad. The caller holds r.deciding.
 func (r *leaderState) undo(state *rollout.State, bad rollout.Rollout) (*rollout.State, *control.Release, error) {
 	request := undoRequest(state, state.Serving.Version, cmp.Or(bad.Target, state.Earlier[len(state.Earlier)-1].Origin))
-	a, err := r.aimAt(state, request, byTheJudge)
+	a, err := r.aimAt(state, request, false)
 	if err != nil {
 		return nil, nil, err
 	}

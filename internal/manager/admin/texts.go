@@ -58,38 +58,6 @@ func KeepTexts(serving, earlier *control.Release) (text []byte, mixed bool) {
 	return text, slices.ContainsFunc(differing(text, serving.Config, listedBy(serving, earlier)), shared)
 }
 
-// KeepSettings returns the serving settings for an earlier binary, without those that it does not know, and names those that differ from its own.
-// They do not fit if something that it does not know lies within a value, or if they lack a setting that it had.
-// Its default might be unsafe, as an empty key is.
-func KeepSettings(serving, earlier *control.Release) (text []byte, names []string, fits bool) {
-	listed := listedBy(serving, earlier)
-	text = settings.Without(serving.Config, func(path []string) bool {
-		k := knownTo(earlier)
-		for _, key := range path {
-			k = k.child(key)
-		}
-		return k == nil
-	})
-	knowsAll := func(k known, file []byte) bool {
-		whole := flatten(file, listed...)
-		for name, setting := range flatten(file, listed...) {
-			if k.setting(name).trim(setting.(given).value); k.setting(name) == nil || !reflect.DeepEqual(setting, whole[name]) {
-				return false
-			}
-		}
-		return true
-	}
-	kept := flatten(text, listed...)
-	for name := range flatten(earlier.Config, listed...) {
-		if kept[name] == nil {
-			return nil, nil, false
-		}
-	}
-	names = differing(text, earlier.Config, listed)
-	slices.Sort(names)
-	return text, names, names != nil && knowsAll(knownTo(earlier), text) && knowsAll(knownTo(serving), earlier.Config)
-}
-
 // MayRevive is the refusal of a rollback to a version, which would bring back the texts of some settings.
 func MayRevive(names []string, target control.Version) error {
 	return fmt.Errorf("the earlier value of %.500s may be a key that you have revoked; if it is not, run `placewell rollback %d --with-settings`",
