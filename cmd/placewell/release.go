@@ -43,7 +43,7 @@ this host, since it is run here to list its modules.`,
 	noConfig := cmd.Flags().Bool("no-config", false, "clear the settings, so that every module has its defaults")
 	cmd.MarkFlagsMutuallyExclusive("config", "no-config")
 	again := cmd.Flags().Bool("again", false, "make a new version, and so restart every module, even if nothing has changed")
-	judgeFor := cmd.Flags().Duration("judge-for", judge.DefaultWatch, "how long to compare the new version with the old; 0 keeps it whatever it does")
+	judgeFor := cmd.Flags().Duration("judge-for", judge.DefaultWatch, "how long to compare the new version with the old; 0 keeps it whatever it does once it serves, but copies of requests may drop it before")
 	// With saved traffic a new cluster takes its peak from the first second, with no regrouping.
 	// It is off because only the operator has such a file. Give one to a cluster that will
 	// start at over 40% of its peak (journal/saved-traffic.md).

@@ -135,7 +135,7 @@ func (c *rolloutRunner) observe() rollout.Facts {
 	case refusal != nil && facts.Version != state.Serving.Version:
 		facts.Failed = refusal.Error()
 	case snapshot.Partial:
-		facts.Waiting = "machines are reconnecting"
+		facts.Waiting = "many machines have yet to report"
 	case facts.Version == state.Serving.Version:
 		c.assigned.sweepers, facts.Swept = c.assigned.sweepers.next(facts.Version, sweeps, snapshot.Nodes)
 	case placement == nil:

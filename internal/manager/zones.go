@@ -100,10 +100,18 @@ func groupName(g heal.Group) string {
 	return g.Name
 }
 
+// ledFromOutOfReach reports whether most of a group's members follow a leader that has not answered.
+func ledFromOutOfReach(g heal.Group, view heal.View) bool {
+	led := slices.DeleteFunc(g.Addresses(), func(address string) bool { return !view.Servers[address].Up || !view.Servers[address].Led })
+	return g.Leader == "" && 2*len(led) > len(g.Members)
+}
+
 func advise(d heal.Down, view heal.View) string {
 	switch {
 	case d.Group.Database:
 		return "start it again, or start another on the same database and run `placewell replace`"
+	case d.Obstacle == heal.NoMajority && ledFromOutOfReach(d.Group, view):
+		return "most of its group follow a leader that the leading manager cannot reach, so check the network between those two"
 	case d.Obstacle == heal.NoMajority:
 		missing := slices.DeleteFunc(d.Group.Addresses(), func(address string) bool { return address != d.Address && view.Servers[address].Up })
 		return "no spare can help a group that does not serve, so " + admin.AdviseWithoutMajority(missing, nil, len(d.Group.Members))

@@ -97,6 +97,8 @@ func (s Status) howTheRestFare() Headline {
 	switch share := float64(notDone) / float64(max(requests, 1)); {
 	case len(homeless) > 0:
 		return Headline{Text: fmt.Sprintf("%s do not yet run %s.", rest, strings.Join(homeless, ", ")), Grave: true}
+	case s.Store.Silence != "":
+		return Headline{Text: fmt.Sprintf("%s cannot use all of the store: %s.", rest, s.Store.Silence), Grave: true}
 	case share >= troublingShare:
 		return Headline{Text: fmt.Sprintf("%s have not carried the load: %.1f%% of recent requests were refused or lost, and %s.", rest, 100*share, cpu), Grave: true}
 	case requests == 0:
@@ -124,8 +126,11 @@ func (s Status) overload(now time.Time) (_ Headline, overloaded bool) {
 	return Headline{"Gateways are refusing requests for overload.", fmt.Sprintf("%s Recent refusals: %s.", s.causeOfOverload(routes[0]), strings.Join(named, ", ")), true}, true
 }
 
-// causeOfOverload gives what has been measured of the machines, and of the route with the most refusals.
+// causeOfOverload gives what has been measured of the store, the machines, and the route with the most refusals.
 func (s Status) causeOfOverload(worst Route) string {
+	if s.Store.Silence != "" {
+		return fmt.Sprintf("The likely cause is the store: %s.", s.Store.Silence)
+	}
 	_, mean, most := s.working()
 	if mean >= fullCPU {
 		return fmt.Sprintf("The machines are short of CPU, with %.0f%% in use.", 100*mean)

@@ -48,6 +48,14 @@ func TestHeadlinesSayWhatIsHappening(t *testing.T) {
 			func(s *Status) { refuse(s, time.Second, 0.3) },
 			"true Gateways are refusing requests for overload. The machines use 30% of their CPU, and the busiest 30%. /book spends most of its time in (store). Recent refusals: /book (30), /quote (20).",
 		},
+		"a zone and a shard": {
+			func(s *Status) { kill(s, 0, 1); s.Store.Silence = "shard 1 does not answer" },
+			"true Zone a is down. The other machines, 2 of 4, cannot use all of the store: shard 1 does not answer.",
+		},
+		"refusals while a shard is down": {
+			func(s *Status) { refuse(s, time.Second, 0.3); s.Store.Silence = "shard 1 does not answer" },
+			"true Gateways are refusing requests for overload. The likely cause is the store: shard 1 does not answer. Recent refusals: /book (30), /quote (20).",
+		},
 		"refusals long after an overload": {func(s *Status) { refuse(s, time.Minute, 0.3) }, ""},
 	} {
 		s := Status{Serving: 1, Shapes: []Shape{{Modules: []string{"front", "vault"}}}}

@@ -74,6 +74,8 @@ func (p page) zoneLoss() figure {
 		f.Value, f.Tone = "no", "bad"
 	case len(loss.Confined) > 0:
 		f.Value, f.Tone, f.Note = "after a gap", "warn", "modules run only in "+loss.Zone
+	case loss.MachinesNeeded > len(p.Machines):
+		f.Note = fmt.Sprintf("%d machines would give it a margin", loss.MachinesNeeded)
 	}
 	return f
 }
@@ -136,7 +138,13 @@ func healthy(label string, groups ...[]admin.Replica) figure {
 	count := func(replicas []admin.Replica) figure {
 		return share(label, len(replicas)-len(unhealthy(replicas)), len(replicas))
 	}
-	f := count(slices.Concat(groups...))
+	all := slices.Concat(groups...)
+	f := count(all)
+	if ill := unhealthy(all); len(ill) == len(all) {
+		if running := slices.DeleteFunc(ill, func(r admin.Replica) bool { return r.State == "unreachable" }); len(running) > 0 {
+			f.Note = fmt.Sprintf("healthy, and %d running", len(running))
+		}
+	}
 	if slices.ContainsFunc(groups, func(g []admin.Replica) bool { return count(g).Tone == "bad" }) {
 		f.Tone = "bad"
 	}

@@ -19,7 +19,7 @@ func OfBlue(release *control.Release, placement *Placement, snapshot fleet.Snaps
 	}
 	facts := rollout.BlueFacts{Adoptable: true, Reopens: release.Program.Reopens()}
 	if snapshot.Partial || placement == nil {
-		facts.Waiting = "machines are reconnecting"
+		facts.Waiting = "many machines have yet to report"
 		return facts
 	}
 	for _, n := range snapshot.Nodes {
