@@ -50,6 +50,8 @@ type scenario struct {
 	owner func(at time.Duration) float64
 	// inBody puts the key among a request's details, and not in its URL.
 	inBody bool
+	// lockWait, if set, is how long a request waits at the owner before it is aborted.
+	lockWait time.Duration
 
 	priorities [routes]Priority
 	// crowd, if set, is more load. It is on the third route, or with greedy it has the usual mix and one sender.
@@ -175,6 +177,7 @@ func (s scenario) run(seed uint64, seconds int) []second {
 		}
 		m.serve(&m.common, s.speed(at))
 		if s.owner != nil {
+			m.abortLongWaits()
 			m.serve(&m.keyed, s.owner(at)/float64(s.hops))
 		}
 		for _, f := range m.later[m.now] {
