@@ -13,7 +13,21 @@ A copy runs in the module values that serve clients, and those may cache what th
 | Stop a copy in its store, at any use of a key that it has written | The store cannot tell the program's reads from the runtime's, such as those of a second `Put` or of an index's upkeep |
 | **Ask the store just before the program is given a value** | Chosen. It costs a copy one more round trip to its node for each read |
 
-So a request that inserts a record and then updates it is no longer tried. Nor is one that asks for a counter's bounds and then takes from it: the present quantity less the request's own change may never have been the counter's value.
+So a request that inserts a record and then updates it is not tried. Nor is one that asks for a counter's bounds and then takes from it: the present quantity less the request's own change may never have been the counter's value.
+
+## When only the new copy needs such a value
+
+The first version threw the sample away at any stop. A tester, which is a model, then showed that a release which charges twice stops its own copy, and so does one that hangs while it polls.
+
+| Option | Why, or why not |
+| --- | --- |
+| Count each stop of the new copy alone as a difference | It drops a good release that reads back its write, or adds a counter's bounds to its answer |
+| Let a copy see its write if that is just what the record now holds | Taken, since that value is committed. But it fails for a record with a time in it, and for a busy key |
+| **Otherwise give a read the present value, and look only for a second change or a hang** | Chosen. It tells a read-back from a `Get` and a `Put` that charge again |
+
+A good release that splits one write into two is still held up, until `write:TABLE.(twice)` is named. Its copies make the same calls as those of one that charges twice.
+A wrong one still passes, with a remark, if its fault lies behind a listing of a table that it writes, the bounds of a counter that it changes, or a `Get` of its own write to a key that its request did not leave.
+A copy that hangs after it was denied its own write is not counted, since it may be waiting for that write.
 
 ## What a write replaced
 
@@ -31,7 +45,7 @@ So a round that is thrown out still counts its noise. A sample of which a part c
 ## Hangs
 
 No time short of the route's timeout tells a cold cache from a hang. With the default of 30 s there is no time for four rounds, so one long hang counts as four, and the cut waits up to 45 s while a copy is overdue.
-**A release that hangs is thus dropped after 33 s of copies,** as two runs on three nodes showed. By reading, it used to take under 10. One whose route allows much more than 30 s is reported as not tried, and left to the judge.
+**A release that hangs is thus dropped after 33 s of copies,** as two runs on three nodes showed. By reading, it used to take under 10. The cut waits longer for a route that allows more, but a copy gets a minute at most, since its request took under 3 s.
 
 A dead machine also loses copies, and a node cannot tell why. The manager can, so nodes tally lost and late copies apart from the fields, and it decides what they show.
 
@@ -39,6 +53,9 @@ A dead machine also loses copies, and a node cannot tell why. The manager can, s
 
 Nothing measures the CPU of one copy, but there are two upper bounds. A request computes for about as long as it takes at most, and a route cannot use more than all of the busiest machine's load.
 The first suits cheap routes, and the second those that mostly wait or that run on a large fleet. A gateway uses whichever allows more. The fleet's total idle CPU would not do, since a module may run on one machine.
+
+That starved a cheap route beside a job that kept one machine busy. Routes with no traffic now get no share, a machine counts as at least 10% idle, and as 50% once a difference has repeated.
+Lifting the limit altogether at the first difference would let one chance difference on a costly route overload the fleet again.
 
 ## Builds of v0.9.0
 

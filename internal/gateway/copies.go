@@ -23,7 +23,7 @@ const maxSampledBody = 256 << 10
 // ErrNoRoute is the error of a copy for which its version has no route.
 var ErrNoRoute = errors.New("the version has no route for the request")
 
-// ErrTimedOut is the error of a copy that has had all the time that its route allows.
+// ErrTimedOut is the error of a copy that has had all of its route's CopyTimeout.
 var ErrTimedOut = errors.New("the copy has outlasted its route's timeout")
 
 // A Sample is a real request that has been answered.
@@ -114,7 +114,7 @@ func (g *Gateway) Copy(ctx context.Context, sample Sample, number control.Versio
 		return relay.Answer{}, ErrNoRoute
 	}
 	copied.Version, copied.Route, copied.Wildcards, copied.ID = number, m.entry.index, m.entry.wildcards, id
-	deadline := time.Now().Add(m.entry.Timeout)
+	deadline := time.Now().Add(m.entry.CopyTimeout())
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	encoded := copied.Append(nil)
@@ -129,7 +129,7 @@ func (g *Gateway) Copy(ctx context.Context, sample Sample, number control.Versio
 	}
 	// The process may be the first to notice the deadline, and its clock may run a little ahead.
 	gaveUp := err != nil && !errors.Is(err, outcome.ErrRefused) || err == nil && answer.Outcome != relay.Done
-	if gaveUp && time.Until(deadline) <= m.entry.Timeout/100 {
+	if gaveUp && time.Until(deadline) <= m.entry.CopyTimeout()/100 {
 		return relay.Answer{}, ErrTimedOut
 	}
 	return answer, err

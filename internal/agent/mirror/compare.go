@@ -27,6 +27,7 @@ import (
 //	answer            a body that is not a JSON object, and the length of an array
 //	answer:a.b        a member of a JSON body, in all the items of any arrays on its way
 //	write:TABLE       which records change, and write:TABLE.Field what they hold then
+//	                  write:TABLE.(twice) is a second change to a record, whose result could not be learned
 //	counter:NAME      by how much which keys change
 //	send:TASK         how many are sent, send:TASK.Field their arguments, and delay:TASK when they are due
 //	cancel:TASK       which keys are cancelled, and after how many of their sends
@@ -133,11 +134,13 @@ func (f fields) addBody(body []byte) {
 	f.addJSON("answer", ":", "", value, 0)
 }
 
+func (t *Trial) expects(field string) bool {
+	return slices.ContainsFunc(t.Expected, func(named string) bool { return control.CoversField(named, field) })
+}
+
 // compare fills in the fields of a Round.
 func (t *Trial) compare(results [3]result) (round Round) {
-	expects := func(name string) bool {
-		return slices.ContainsFunc(t.Expected, func(e string) bool { return control.CoversField(e, name) })
-	}
+	expects := t.expects
 	all, e := [3]fields{{}, {}, {}}, effectsOf(results, t.Stored)
 	for i := range all {
 		all[i].add(control.StatusField, "", results[i].status)

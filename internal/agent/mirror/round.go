@@ -12,6 +12,7 @@ import (
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/gateway"
+	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/scratch"
 	"github.com/placewell/placewell/internal/transport/relay"
 )
@@ -20,7 +21,7 @@ const (
 	// A request that took over longestRequest is not copied.
 	longestRequest = 3 * time.Second
 	// A copy is overdue after twice as long as its request took, or the first copy, and graceTime. The old version's is
-	// then stopped. The new one's may be filling a cache, and has the time that its route gives any request.
+	// then stopped. The new one's may be filling a cache, and has its route's CopyTimeout.
 	graceTime = 2 * time.Second
 	// A copy is slow if it takes twice as long as the slower of the old ones, and slowMargin.
 	slowMargin = 5 * time.Millisecond
@@ -41,6 +42,9 @@ var tooLong = scratch.Cause(fmt.Sprintf("it takes over %v", longestRequest))
 
 // Such copies have taken another path than the request did, and so say nothing of that.
 const unlikeRequest scratch.Cause = "the old version's copies do not end as the request did"
+
+// inNewOnly follows a cause that did not stop the first copy.
+const inNewOnly = ", which the old version does not"
 
 // A Copier runs copies, as a gateway.Gateway does.
 type Copier interface {
@@ -96,6 +100,8 @@ type result struct {
 	took       time.Duration
 	// asRequest is set if it had the real request's status, and wrote where that did.
 	asRequest bool
+	// twice names a field for each table with a record that it has changed again, where it could not be told its first write.
+	twice []string
 }
 
 func (r *result) isUnanswered() bool { return r.status == statusLost || r.status == statusHung }
@@ -118,11 +124,18 @@ func (t *Trial) Run(ctx context.Context, sample gateway.Sample) (Round, scratch.
 		return Round{}, from.Gap()
 	}
 	var results [3]result
+	var cause scratch.Cause
 	for i := range results {
 		var stopped scratch.Cause
 		switch results[i], stopped = t.run(ctx, i, sample, from, 2*max(sample.Took, results[0].took)+graceTime); {
+		case len(results[i].twice) > 0:
+			cause = stopped
+		case i == 1 && cause == "" && stopped.IsOwnWrite():
+			return Round{}, stopped + inNewOnly
 		case stopped != "":
 			return Round{}, stopped
+		case cause != "" && results[i].isUnanswered():
+			return Round{}, cause
 		case i != 1 && results[i].isUnanswered(), ctx.Err() != nil:
 			return Round{}, scratch.Fault
 		case results[i].isUnanswered() && !results[0].asRequest:
@@ -130,6 +143,9 @@ func (t *Trial) Run(ctx context.Context, sample gateway.Sample) (Round, scratch.
 		case results[i].isUnanswered():
 			return Round{id: results[i].id, unanswered: results[i].status, newTime: results[i].took}, ""
 		}
+	}
+	if cause != "" {
+		return t.compareTwice(results, cause)
 	}
 	round := t.compare(results)
 	if !results[0].asRequest || !results[2].asRequest {
@@ -139,6 +155,35 @@ func (t *Trial) Run(ctx context.Context, sample gateway.Sample) (Round, scratch.
 	round.oldTime, round.newTime = max(results[0].took, results[2].took), results[1].took
 	round.slow = round.newTime > 2*round.oldTime+slowMargin && !slices.Contains(t.Expected, control.LatencyField)
 	return round, ""
+}
+
+// compareTwice is for a round in which some copy has changed a record twice, and cannot be compared in anything else.
+// That a copy reads its own write says nothing, since a good release may. A second change that the old version does not make is a difference.
+func (t *Trial) compareTwice(results [3]result, cause scratch.Cause) (Round, scratch.Cause) {
+	unexpected := func(i int) []string { return slices.DeleteFunc(results[i].twice, t.expects) }
+	first, second, third := len(results[0].twice) > 0, len(results[1].twice) > 0, len(results[2].twice) > 0
+	switch {
+	case first && !second && !third:
+		return Round{noise: unexpected(0)}, cause
+	case !first && !second:
+		return Round{noise: unexpected(2)}, cause
+	case first || third:
+		return Round{}, cause
+	case !results[0].asRequest || !results[2].asRequest:
+		return Round{}, unlikeRequest
+	}
+	if differed := unexpected(1); len(differed) > 0 {
+		return Round{id: results[1].id, differed: differed, partly: cause + inNewOnly}, ""
+	}
+	return Round{}, cause + inNewOnly
+}
+
+func twiceFields(keys []kv.Key) (names []string) {
+	for _, key := range keys {
+		names = append(names, nameOf(key)+control.Within+".(twice)")
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // Once runs a single copy on the second target, and returns why it was stopped, or "".
@@ -169,9 +214,13 @@ func (t *Trial) run(ctx context.Context, target int, sample gateway.Sample, from
 	var err error
 	r.answer, err = t.Targets[target].Copy(running, sample, t.Targets[target].Version, r.id, store)
 	r.took = time.Since(began)
+	astray := store.Astray()
 	switch stopped := store.Stopped(); {
 	case stopped != "" && stopped != scratch.Lost:
+		r.twice = twiceFields(store.Rewritten(nil))
 		return r, stopped
+	case astray.IsOwnWrite() && (err != nil || stopped != ""): // It may have been waiting to see that write.
+		return r, astray
 	case errors.Is(err, gateway.ErrNoRoute):
 		r.status = statusNoRoute
 	case errors.Is(err, outcome.ErrRefused), running.Err() != nil:
@@ -191,5 +240,6 @@ func (t *Trial) run(ctx context.Context, target int, sample gateway.Sample, from
 	if r.changes, err = store.Changes(ctx); err != nil {
 		return r, scratch.Fault
 	}
-	return r, ""
+	r.twice = twiceFields(store.Rewritten(r.changes))
+	return r, astray
 }

@@ -126,7 +126,7 @@ func fallBack[T any](ctx context.Context, d *Declaration, key string, reader *co
 		record, err = s.config.Store.Get(ctx, d.key(key))
 	}
 	if noteSlowStore(s.Origin, time.Since(began), err); err == nil {
-		err = s.vet(ctx, d.key(key), valueOf(record))
+		record, err = s.vetRead(ctx, d.key(key), record)
 	}
 	if err != nil || record.Revision == 0 {
 		return value, false, err

@@ -61,12 +61,29 @@ func (o *operation) deleteNoting(ctx context.Context, d *Declaration, key string
 	return done(o.apply(ctx, d, key, putting, change))
 }
 
-// vet comes before the program is given what a record holds. It stops a copy of a request that may not be told that.
-func (s *Session) vet(ctx context.Context, key kv.Key, value []byte) error {
+// vet comes before a write tells the program what a record holds. It stops a copy of a request that may not be told that.
+func (s *Session) vet(ctx context.Context, key kv.Key, value []byte, inserting bool) (err error) {
 	if store, ok := s.config.Store.(*scratch.Client); ok {
-		return store.Vet(ctx, key, value)
+		use := scratch.Updating
+		if inserting {
+			use = scratch.Inserting
+		}
+		_, err = store.Vet(ctx, key, value, use)
 	}
-	return nil
+	return err
+}
+
+// vetRead is the same for a read. It returns what the program may be given.
+func (s *Session) vetRead(ctx context.Context, key kv.Key, record kv.Record) (kv.Record, error) {
+	store, ok := s.config.Store.(*scratch.Client)
+	if !ok {
+		return record, nil
+	}
+	given, err := store.Vet(ctx, key, valueOf(record), scratch.Reading)
+	if given == nil {
+		return kv.Record{}, err
+	}
+	return kv.Record{Value: given, Revision: max(record.Revision, 1)}, nil
 }
 
 // Over returns a session for a copy of a request. It has the tables and the policy of s, and none of the records that s has seen.

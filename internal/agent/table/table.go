@@ -52,7 +52,7 @@ func read[T any](ctx context.Context, d *Declaration, key string, peek bool) (va
 	}
 	noteSlowStore(s.Origin, time.Since(began), err)
 	if err == nil {
-		err = s.vet(ctx, d.key(key), valueOf(record))
+		record, err = s.vetRead(ctx, d.key(key), record)
 	}
 	if err != nil || record.Revision == 0 {
 		return value, false, d.fail(ctx, key, err)
@@ -170,7 +170,7 @@ func modify[T any](ctx context.Context, s operation, d *Declaration, key string,
 	apply := func(old []byte) ([]byte, error) {
 		last.old, last.err = old, nil
 		if !how.whole && old != nil { // Absence may be only a guess.
-			if err := session.vet(ctx, d.key(key), old); err != nil {
+			if err := session.vet(ctx, d.key(key), old, false); err != nil {
 				return nil, err
 			}
 		}
@@ -192,7 +192,7 @@ func modify[T any](ctx context.Context, s operation, d *Declaration, key string,
 	err = done(s.apply(ctx, d, key, how, apply))
 	// An Update tells that there was no record, and an Insert that there was one.
 	if err == nil && (!how.whole && last.old == nil || how.whole && last.err != nil) {
-		err = s.vet(ctx, d.key(key), last.old)
+		err = s.vet(ctx, d.key(key), last.old, how.whole)
 	}
 	switch {
 	case err != nil:

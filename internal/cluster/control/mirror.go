@@ -43,6 +43,10 @@ type StoredForm struct {
 	Added []string `cbor:",omitempty"`
 }
 
+// CopyTimeout is how long a copy may run before it is said to hang. Only requests that took a few seconds are
+// copied, so a minute is ample, and the cut need not wait for a route that allows hours.
+func (r Route) CopyTimeout() time.Duration { return min(r.Timeout, time.Minute) }
+
 // Running reports whether copies are to run. It is false if m is nil.
 func (m *Mirror) Running() bool { return m != nil && m.Gap > 0 }
 
@@ -73,7 +77,7 @@ type RouteTally struct {
 	Partly map[string]int `cbor:",omitempty"`
 	// PassedOver counts the requests that were drawn and could not be samples, by cause.
 	PassedOver map[string]int `cbor:",omitempty"`
-	// Lost tallies the rounds in which the new version's process went away, and Hung those in which its copy outlasted the route's timeout.
+	// Lost tallies the rounds in which the new version's process went away, and Hung those in which its copy outlasted the route's CopyTimeout.
 	// A machine's fault can do either, so only the manager can say what they show.
 	Lost, Hung FieldTally
 	// OldTime and NewTime are sums over the slow samples.

@@ -51,6 +51,39 @@ func TestTheCutWaitsForAnOverdueCopyToReachTheDefaultTimeout(t *testing.T) {
 	}
 }
 
+func TestTheCutWaitsForAnOverdueCopyToReachALongTimeout(t *testing.T) {
+	for _, timeout := range []time.Duration{time.Minute, 24 * time.Hour} {
+		next := shop(2, 1)
+		next.Program.Routes[0].Timeout = timeout
+		w := New(0, Config{Old: shop(1, 1), New: next})
+		w.Tell(1, control.MirrorTally{Version: 2, Routes: []control.RouteTally{{Compared: enough, Faults: 6, Running: 5, Overdue: 5}}})
+		waits := func(now time.Duration) bool { return w.Step(clock.Time(now), Facts{Runnable: true}).Waiting != "" }
+		if !waits(tick) || !waits(usualTime+time.Minute) || waits(slowestTime+time.Minute) {
+			t.Errorf("with a timeout of %v, it should wait a minute for its last copy", timeout)
+		}
+		if !strings.Contains(w.Report(), "5 more were not tried, since its copies did not end in time, and 6 for other reasons") {
+			t.Errorf("the report is %q", w.Report())
+		}
+	}
+}
+
+func TestOneBusyMachineDoesNotStarveACheapRoute(t *testing.T) {
+	cores := func(field control.FieldTally, rates ...float64) float64 {
+		w, tallies := New(0, Config{Old: shop(1, len(rates)), New: shop(2, len(rates))}), make([]control.RouteTally, len(rates))
+		count(&tallies[0], "answer", field)
+		w.Tell(1, control.MirrorTally{Version: 2, Routes: tallies})
+		return w.Step(1, Facts{PerSecond: rates, Runnable: true, Busy: 0.5, Busiest: 1, Cores: 1}).Orders.Cores
+	}
+	var none control.FieldTally
+	alone := cores(none, 60)
+	if beside, shared := cores(none, 60, 0, 0, 0), cores(none, 60, 60); beside != alone || shared != alone/2 {
+		t.Errorf("a route has %v cores alone, %v beside idle routes and %v beside a busy one", alone, beside, shared)
+	}
+	if once, again := cores(control.FieldTally{Differed: 1, Samples: 1}, 60), cores(repeatable, 60); once != alone || again != 0.25 {
+		t.Errorf("a route has %v cores, %v after a chance difference and %v after one that repeats", alone, once, again)
+	}
+}
+
 func TestAnOverloadStopsTheCopiesAndNotTheirTime(t *testing.T) {
 	w, v, took := follow(control.RouteTally{Requests: 100, Waiting: 50}, func(now time.Duration) Facts { return Facts{Overloaded: now > time.Second} })
 	if v.Orders.Running() || took > usualTime+tick || w.Report() != "not tried, since the fleet was overloaded: GET /r0/{id}" {

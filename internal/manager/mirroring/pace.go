@@ -21,7 +21,9 @@ const (
 )
 
 // Whatever that pace, copies may use at most mostSpare of the CPU that the busiest machine has idle, which is taken to be at least leastIdle.
-const mostSpare, leastIdle = 0.5, 0.05
+// Once a difference has repeated it is taken to be at least doubtIdle, since a wrong release costs more than a slower machine.
+// With no limit, the copies of a costly route would overload the fleet.
+const mostSpare, leastIdle, doubtIdle = 0.5, 0.1, 0.5
 
 // pace returns how many samples the fleet should start in a second, and allows the time for that. Waits for a core grow as the idle
 // CPU shrinks, so a busy fleet spreads its samples over all the time that they may have. It hurries once a copy has differed.
@@ -49,21 +51,27 @@ func (w *Watch) pace(now clock.Time, rates []float64, busy float64) float64 {
 
 // order brings the orders up to date. It keeps each figure that is nearly right, so that they seldom change.
 func (w *Watch) order(now clock.Time, rates []float64, pace float64, facts Facts) {
-	var wanted float64
-	for _, r := range w.routes {
-		if !r.finished {
-			wanted++
+	var wanted, sampled float64
+	for i, r := range w.routes {
+		if r.finished {
+			continue
+		}
+		if wanted++; rates[i] > 0 {
+			sampled++
 		}
 	}
 	was := cmp.Or(w.orders, &control.Mirror{Routes: make([]control.MirrorRoute, len(w.routes))})
 	next := &control.Mirror{Serving: w.config.Old.Version, Barred: w.barred, Stored: w.stored}
 	gateways, idle := float64(max(w.busyGateways(), 1)), max(1-facts.Busiest, leastIdle)
+	if slices.ContainsFunc(w.routes, func(r route) bool { return len(r.fields(repeated)) > 0 }) {
+		idle = max(idle, doubtIdle)
+	}
 	gapFor := func(perSecond float64) time.Duration {
 		return time.Duration(gateways / perSecond * float64(time.Second))
 	}
 	if w.running != 0 && !facts.Overloaded && now.Sub(w.running) < hangTime {
 		next.Gap = steady(was.Gap, gapFor(pace), 1.25)
-		next.Cores = steady(was.Cores, mostSpare*idle*facts.Cores/gateways/max(wanted, 1), 1.5)
+		next.Cores = steady(was.Cores, mostSpare*idle*facts.Cores/gateways/max(sampled, 1), 1.5)
 	}
 	for i, r := range w.routes {
 		route := control.MirrorRoute{Expected: r.expected}
@@ -83,6 +91,9 @@ func (w *Watch) order(now clock.Time, rates []float64, pace float64, facts Facts
 		w.orders = next
 	}
 }
+
+// repeated reports whether a field has differed again when its samples were run again, which chance seldom does twice.
+func repeated(f control.FieldTally) bool { return suspect(f) && f.Differed >= f.Samples+2 }
 
 // steady returns was if it is within a factor of what is wanted.
 func steady[T time.Duration | uint32 | float64](was, wanted T, factor float64) T {

@@ -16,6 +16,8 @@ import (
 // The bounds on the fields that are named for a route, on the routes that a failure describes, and on those that are listed as tried.
 const mostListed, mostFindings, mostTried = 6, 4, 12
 
+const unended = "its copies did not end in time"
+
 // SplitExpected divides a value of --expect-change into a route's pattern and a field. It has either or both.
 func SplitExpected(name string) (pattern, field string) {
 	if control.IsField(name) {
@@ -175,13 +177,13 @@ func (w *Watch) whyUntried(r *route) string {
 	case decisive(r.unanswered()):
 		return "the new version gave no answer"
 	case r.Overdue > 0:
-		return "its copies did not end in time"
+		return unended
 	case len(causes) > 0:
 		return commonest(causes)
 	case r.Requests > 0 && w.starved:
 		return "the fleet was overloaded"
 	case r.Running+r.Repeating > 0:
-		return "its copies did not end in time"
+		return unended
 	case r.Requests > 0:
 		return "none of its samples had its turn"
 	}
@@ -193,6 +195,9 @@ func (r *route) untried() map[string]int {
 	causes := map[string]int{}
 	for _, more := range []map[string]int{r.Stopped, r.Partly, r.PassedOver} {
 		addCauses(causes, more)
+	}
+	if r.Overdue > 0 {
+		causes[unended] += r.Overdue
 	}
 	if r.Faults > 0 {
 		causes[string(scratch.Fault)] += r.Faults
@@ -208,6 +213,9 @@ func commonest(causes map[string]int) string {
 func (r *route) remarks() (lines []string) {
 	if causes := r.untried(); r.tried() > 0 && len(causes) > 0 {
 		cause := commonest(causes)
+		if r.Overdue > 0 { // That may be a hang, and must not pass for one of the other reasons.
+			cause = unended
+		}
 		line := fmt.Sprintf("%s: %d more were not tried, since %s", r.pattern, causes[cause], cause)
 		if others := total(causes) - causes[cause]; others > 0 {
 			line += fmt.Sprintf(", and %d for other reasons", others)

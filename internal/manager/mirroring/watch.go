@@ -32,7 +32,8 @@ const (
 	usualTime, slowestTime = 14 * time.Second, 24 * time.Second
 	// With one they get longestTime.
 	longestTime = 29 * time.Second
-	// With a copy that is overdue they get hangTime, in which one that began within usualTime reaches a route's default timeout.
+	// With a copy that is overdue they get as long as one that began in their own time needs to reach its timeout, and
+	// at least hangTime. No sample starts after that.
 	hangTime = 45 * time.Second
 	// A machine that is unheard for silentTime has had a fault.
 	silentTime = 3 * time.Second
@@ -108,6 +109,8 @@ type route struct {
 	// skipped says why it is not sampled, and expected lists the fields that are not compared.
 	skipped  string
 	expected []string
+	// timeout is how long the new version's copies may run.
+	timeout time.Duration
 	// atHand is how many samples were waiting when the copies began.
 	atHand int
 	// finished is set while it needs no more samples than those that have begun.
@@ -140,6 +143,7 @@ func New(now clock.Time, config Config) *Watch {
 			if uncontained(old, r) != "" && uncontained(next, next.Routes[i]) == "" {
 				each.skipped += " in the version that serves"
 			}
+			each.timeout = next.Routes[i].CopyTimeout()
 			each.skipped = cmp.Or(uncontained(next, next.Routes[i]), each.skipped)
 		}
 		w.routes = append(w.routes, each)
@@ -229,7 +233,7 @@ func (w *Watch) awaits(now clock.Time, r *route, perSecond float64, facts Facts)
 	mayHang := r.Overdue > 0 || decisive(r.unanswered()) && !w.Failed()
 	switch {
 	case mayHang:
-		left = hangTime
+		left = max(hangTime, w.allowed+r.timeout+time.Second)
 	case r.doubtful() || r.Repeating > 0:
 		left = longestTime
 	}

@@ -116,9 +116,15 @@ func (c *Client) Stop(ctx context.Context, cause Cause) {
 }
 
 // Vet implements Host.
-func (c *Client) Vet(ctx context.Context, key kv.Key, value []byte) error {
-	_, err := c.ask(ctx, opVet, append(key.Append(nil), value...))
-	return err
+func (c *Client) Vet(ctx context.Context, key kv.Key, value []byte, use Use) ([]byte, error) {
+	instead, err := c.ask(ctx, opVet, append(field.AppendUints(key.Append(nil), uint64(use)), value...))
+	switch {
+	case err != nil:
+		return nil, err
+	case len(instead) > 0:
+		return orNil(instead[1:]), nil
+	}
+	return value, nil
 }
 
 // Barred implements Host.

@@ -2,6 +2,7 @@ package scratch
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -24,7 +25,7 @@ const (
 	opWrite        // the same
 	opList         // a kv.Listing, answered by a kv.Page
 	opStop         // a Cause
-	opVet          // a key and a value
+	opVet          // a key, a Use and a value, answered by nothing, or by a 1 and the value that replaces it
 )
 
 // The kinds of answer.
@@ -43,8 +44,9 @@ type Host interface {
 	List(ctx context.Context, from kv.Listing) (kv.Page, error)
 	// Stop says that the copy's result must not be compared.
 	Stop(ctx context.Context, cause Cause)
-	// Vet is asked before the program is given what a record holds, where nil is no record. It stops the copy unless that was committed within MaxAge.
-	Vet(ctx context.Context, key kv.Key, value []byte) error
+	// Vet is asked before the program is told what a record holds, where nil is no record. If that was not committed
+	// within MaxAge, it stops the copy, or returns a value that was. Otherwise it returns the same value.
+	Vet(ctx context.Context, key kv.Key, value []byte, use Use) ([]byte, error)
 	// Barred names the modules in which the copy may not run, whatever its own version declares.
 	Barred() []string
 }
@@ -108,13 +110,26 @@ func answer(ctx context.Context, host Host, m message) ([]byte, error) {
 		return nil, nil
 	case opVet:
 		in := field.Read(m.body)
-		key := kv.ReadKey(&in)
+		key, use := kv.ReadKey(&in), Use(in.Uint())
 		if in.Failed() {
 			return nil, field.ErrMalformed
 		}
-		return nil, host.Vet(ctx, key, in.Rest())
+		value := orNil(in.Rest())
+		given, err := host.Vet(ctx, key, value, use)
+		if err != nil || bytes.Equal(given, value) {
+			return nil, err
+		}
+		return append([]byte{1}, given...), nil
 	}
 	return nil, field.ErrMalformed
+}
+
+// orNil restores the nil that stands for no record.
+func orNil(value []byte) []byte {
+	if len(value) == 0 {
+		return nil
+	}
+	return value
 }
 
 type message struct {

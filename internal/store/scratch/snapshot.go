@@ -69,6 +69,8 @@ type Snapshot struct {
 	// found maps what was asked for to a function that returns the answer.
 	found        sync.Map
 	reads, bytes atomic.Int64
+	// later is what present last returned.
+	later atomic.Pointer[Snapshot]
 }
 
 // NewSnapshot is given the encoded Undo of a real request, and when that arrived. If it was not done, its route's transaction did not commit.
@@ -78,6 +80,14 @@ func NewSnapshot(source Source, undo []byte, arrived time.Time, done bool) *Snap
 
 // Gap says why the request's writes cannot be undone, or is "".
 func (s *Snapshot) Gap() Cause { return s.undone.gap }
+
+// present returns a snapshot in which nothing is undone, and whose values have at least half of MaxAge left.
+func (s *Snapshot) present() *Snapshot {
+	if later := s.later.Load(); later == nil || time.Since(later.arrived) > MaxAge/2 {
+		s.later.CompareAndSwap(later, &Snapshot{source: s.source, arrived: time.Now()})
+	}
+	return s.later.Load()
+}
 
 // dated is a value that was the committed one at some time, or later.
 type dated[T any] struct {
@@ -97,14 +107,6 @@ func once[T any](s *Snapshot, question any, read func() (answer T, bytes int, _ 
 		return dated[T]{answer, began}, err
 	}))
 	return answer.(func() (dated[T], error))()
-}
-
-// fresh is the only way by which a value of a snapshot reaches a copy.
-func fresh[T any](d dated[T], err error) (none T, _ error) {
-	if err == nil && time.Since(d.at) > MaxAge {
-		return none, tooOld
-	}
-	return d.value, err
 }
 
 // record returns nil if there is none.

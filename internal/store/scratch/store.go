@@ -1,7 +1,6 @@
 package scratch
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -26,13 +25,6 @@ const (
 	Lost Cause = "a process gave no answer"
 )
 
-// The causes for a copy that would be told something that was never committed. Its modules serve clients too, and may cache what they read.
-const (
-	readsOwnWrite Cause = "it reads what it has written"
-	readsCounter  Cause = "it depends on how much is in a counter that it changes"
-	listsWritten  Cause = "it lists a table to which it writes"
-)
-
 // ErrStopped is the error of whatever stops a copy.
 var ErrStopped = outcome.Refused("this copy of a request has been stopped")
 
@@ -48,14 +40,22 @@ type Store struct {
 	// written has the spaces to which it may have written, and changed the counters.
 	written map[string]bool
 	changed map[kv.Key]bool
-	stopped Cause
+	// seeds has the records that rows began with.
+	seeds map[kv.Key]dated[[]byte]
+	// readBack has the first of the copy's own writes that it has asked for in vain, and updated is the one at whose Update it was stopped.
+	readBack        map[kv.Key][]byte
+	updated         *kv.Key
+	stopped, astray Cause
 }
 
 // NewStore returns a store that has no writes yet, for a copy that may not run in the modules that are barred.
 func (s *Snapshot) NewStore(barred []string) *Store {
 	rows := memory.New()
 	rows.KeepsCommands = true // The sends and cancellations for a key are then one Change.
-	return &Store{from: s, rows: rows, barred: barred, used: map[kv.Key]func() error{}, written: map[string]bool{}, changed: map[kv.Key]bool{}}
+	return &Store{
+		from: s, rows: rows, barred: barred, used: map[kv.Key]func() error{}, written: map[string]bool{}, changed: map[kv.Key]bool{},
+		seeds: map[kv.Key]dated[[]byte]{}, readBack: map[kv.Key][]byte{},
+	}
 }
 
 // Barred implements Host.
@@ -88,10 +88,11 @@ func (s *Store) stopFor(ctx context.Context, err error) error {
 // Do implements Host.
 func (s *Store) Do(ctx context.Context, r *kv.Request, reads bool) (answer kv.Answer, err error) {
 	if r.Step != nil && r.Step.Kind == kv.StepRange {
+		var entries dated[kv.Answer]
 		if err = s.mayList(r.Key.Space); err == nil {
-			answer, err = fresh(s.from.entries(ctx, r.Key, r.Step.Number))
+			entries, err = fresh(s, func(from *Snapshot) (dated[kv.Answer], error) { return from.entries(ctx, r.Key, r.Step.Number) })
 		}
-		return answer, s.stopFor(ctx, err)
+		return entries.value, s.stopFor(ctx, err)
 	}
 	for _, key := range keysOf(r) {
 		if err := s.use(ctx, key, !reads); err != nil {
@@ -129,7 +130,7 @@ func keysOf(r *kv.Request) []kv.Key {
 
 // stepOnCounter tells a copy of a counter's bounds, or of a shortage, only what is true of the real one.
 func (s *Store) stepOnCounter(ctx context.Context, r *kv.Request) (answer kv.Answer, _ error) {
-	actual, err := fresh(s.from.quantity(ctx, r.Key))
+	actual, err := s.quantity(ctx, r.Key)
 	if err != nil {
 		return answer, s.stopFor(ctx, err)
 	}
@@ -154,13 +155,9 @@ func (s *Store) stepOnCounter(ctx context.Context, r *kv.Request) (answer kv.Ans
 	return answer, err
 }
 
-// Vet implements Host.
-func (s *Store) Vet(ctx context.Context, key kv.Key, value []byte) error {
-	committed, err := fresh(s.from.record(ctx, key))
-	if err == nil && !bytes.Equal(value, committed) {
-		err = readsOwnWrite
-	}
-	return s.stopFor(ctx, err)
+func (s *Store) quantity(ctx context.Context, key kv.Key) (quantity, error) {
+	found, err := fresh(s, func(from *Snapshot) (dated[quantity], error) { return from.quantity(ctx, key) })
+	return found.value, err
 }
 
 // use returns once rows has the key as the snapshot does, or as the copy has left it.
@@ -189,26 +186,33 @@ func (s *Store) seed(ctx context.Context, key kv.Key) error {
 		return nil
 	}
 	if key.IsCounter() {
-		quantity, err := fresh(s.from.quantity(ctx, key))
+		quantity, err := s.quantity(ctx, key)
 		if err != nil || quantity.start == 0 {
 			return err
 		}
 		return kv.Txn{}.Give(ctx, s.rows, kv.Writer{}, key, quantity.start)
 	}
-	value, err := fresh(s.from.record(ctx, key))
-	if err == nil && value != nil {
-		_, _, err = s.rows.Swap(ctx, kv.Write{Key: key, Value: value})
+	first, err := fresh(s, func(from *Snapshot) (dated[[]byte], error) { return from.record(ctx, key) })
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	s.seeds[key] = first
+	s.mu.Unlock()
+	if first.value != nil {
+		_, _, err = s.rows.Swap(ctx, kv.Write{Key: key, Value: first.value})
 	}
 	return err
 }
 
 // List implements Host.
-func (s *Store) List(ctx context.Context, from kv.Listing) (page kv.Page, _ error) {
+func (s *Store) List(ctx context.Context, from kv.Listing) (kv.Page, error) {
+	var page dated[kv.Page]
 	err := s.mayList(from.From.Space)
 	if err == nil {
-		page, err = fresh(s.from.page(ctx, from))
+		page, err = fresh(s, func(data *Snapshot) (dated[kv.Page], error) { return data.page(ctx, from) })
 	}
-	return page, s.stopFor(ctx, err)
+	return page.value, s.stopFor(ctx, err)
 }
 
 // mayList refuses a table, or an index of one, to which the copy or its request has written.
