@@ -26,8 +26,9 @@ func (c *Catalog) checkUnguarded(t Table, consent Consent) error {
 	for _, r := range c.Releases {
 		switch other, _ := r.table(t.Name); {
 		case r.Phase == Admitted:
-		case t.ErasesCarried && !last.ErasesCarried:
-			types = append(types, sharedTypes(other, t)...)
+		case t.ErasesCarried:
+			served := sharedTypes(other, last) // The operator has agreed to these.
+			types = append(types, slices.DeleteFunc(sharedTypes(other, t), func(name string) bool { return slices.Contains(served, name) })...)
 		case r.Phase == Writing && !consent.Rollback:
 			types = append(types, sharedTypes(t, other)...)
 		}
