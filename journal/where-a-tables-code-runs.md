@@ -38,13 +38,13 @@ A table is a package's variable, and nothing declares its users. The options wer
 | Each process goes by what it has seen in its own life | Built first. `TestWindowClosesAndSweepFinishes` then waited for good, since it restarts every member and sends no request. |
 | **The managers remember what any process of the same binary has seen** | Chosen. It cannot be out of date, and outlasts a restart, a change of settings and `deploy --again`. |
 
-A process reports the tables that its open modules have written or read. The manager gives each sweep to the best, and prefers a writer, since a reader may never look at the field. The process checks again for itself.
+A process reports the tables that its open modules have written, or have read in a `Check`. At first any read counted, and [a reader without the key spoilt a table](bugs/sweep-runs-beside-a-keyless-reader.md). The manager gives each sweep to the best, and prefers a writer. The process checks again for itself.
 A process is also fit if it lacks only modules that are opened by `placewell.New`, since those set nothing up. Without that, an idle program with one `Isolated` module waited.
 If none is fit, the usual sweeper does what needs no code, and raises a notice after ten seconds.
 
-**The cost.** Where no process has all the modules that set something up, a table that the serving binary has never touched is not converted until a module uses it. A `Check` that reads it is enough. The first `List` of a waiting index starts its fill.
+**The cost.** Where no process has all the modules that set something up, a table that the serving binary has never written is not converted, imported or indexed by its own code until a module writes it. A `Check` that reads it is enough.
 A `Put` of such a table in a transaction takes a round trip of its own, as it did in v0.8.0. Neither cost was measured.
 
-**What it assumes.** Every module that reads or writes a table can run its code, which the manual now says. A build of v0.9.0 reports no users and sweeps as it did.
+**What it assumes.** Every module that writes a table, or reads it in a `Check`, can run its code, which the manual now says. A build of v0.9.0 reports no users and sweeps as it did.
 
 **A wrong guess.** I marked the runtime's own context by a value in its parent, but a frame does not pass its parent's values on. So that context counted as the first module's use, and the first run of the test showed it.

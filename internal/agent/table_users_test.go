@@ -137,6 +137,31 @@ func TestASweepRunsATablesOwnCodeOnlyWhereItsModuleIsOpen(t *testing.T) {
 	}
 }
 
+func TestOnlyAWriteOrACheckShowsThatAModuleCanRunATablesCode(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		open, write := func(context.Context) (*empty, error) { return new(empty), nil }, make(chan struct{})
+		work := placewell.Background(func(_ *empty, ctx context.Context) error {
+			_, _, err := deposits.Get(ctx, "nobody")
+			must.Pass(t, err)
+			<-write
+			must.Pass(t, deposits.Put(ctx, "k", deposit{}))
+			<-ctx.Done()
+			return nil
+		})
+		p := start(t, memory.New(), placewell.Define("desk", open, work), placewell.Define("vault", open))
+		p.run(stage(control.Serving), 0)
+		time.Sleep(time.Minute)
+		if _, _, err := p.WhereOpen(t.Context(), "deposits"); !errors.Is(err, table.ErrNeedsModule) || p.Status().Users != nil {
+			t.Errorf("after a read, WhereOpen gives %v, and the status is %+v", err, p.Status())
+		}
+		close(write)
+		time.Sleep(time.Minute)
+		if status := p.Status(); status.Fitness("deposits") != control.HasWriter {
+			t.Errorf("after a write, the status is %+v", status)
+		}
+	})
+}
+
 // filling returns the policy of a version that has added every index.
 func filling(t *testing.T) *schema.Policy {
 	tables, err := table.Describe([]table.Any{byNote, byBranch})

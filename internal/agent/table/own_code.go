@@ -16,7 +16,7 @@ import (
 
 // ErrNeedsModule marks work that needs a table's own code, in a process that may not run it.
 var ErrNeedsModule = errors.New("its conversions and marshalling methods run only beside a module that uses it, and none " +
-	"here is known to; have a module read or write it once, as a placewell.Check can")
+	"here is known to; have the module that has what they need write it once, or read it in a placewell.Check")
 
 // findOwnCode sets d.ownCode, once d has its forms.
 func (d *Declaration) findOwnCode() {

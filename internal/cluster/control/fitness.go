@@ -8,7 +8,7 @@ type Fitness int
 const (
 	// HasNoUser is also the Fitness of every process for a table that has no such code, and of one whose build is of v0.9.0 or older.
 	HasNoUser Fitness = iota
-	// HasReader ranks below HasWriter, since a module that only reads may never look at what the methods give it.
+	// HasReader is that of a process with a module which has read the table in a check. Any other read counts for nothing.
 	// It is also the Fitness of a process that lacks only modules which set nothing up.
 	HasReader
 	// HasWriter is also the Fitness of a process that has all the modules.
