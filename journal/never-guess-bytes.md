@@ -5,7 +5,7 @@ Strings with their lengths passed for gob, and lost a zip code. A later build's 
 
 **The rule.** A build understands some stored bytes in three cases only.
 
-1. The type's `Understands` or the table's `TrustMethods` says so.
+1. The type's `Understands` or the table's `TrustMethods` says so. Behind a later build, [trust goes less far](trusted-bytes.md).
 2. The build writes them all back, in their order, and the type's bytes do not vary. In JSON it may add members.
 3. The type's bytes vary, and no other binary has ever stored that type in the table.
 
@@ -29,15 +29,15 @@ A small map comes back in the same order seven times in eight. So equal bytes pr
 | Store the writer with each value | It needs a record format that builds of v0.9.0 could not read. |
 | **The catalog says which types only this binary has stored** | Chosen. The description carries a hash of the binary, so a change of settings keeps that standing. A restore or a copy ends it. |
 
-The old version loses the standing at the next cut. Its policy may say so late, so it also goes by the lease that ends at the cut.
+The old version loses the standing at the next cut, unless every version after it has its binary. Its policy may say so late, so it also goes by the lease that ends at the cut.
 
 A type counts as varying if it holds a map or an interface and does not write JSON, if its zero varies, or if package gob reads its zero. That is a guess too, but it only ever asks for a declaration.
-`deploy` names the same types. Methods that make a map of a list show none of those signs, so a write also marshals a changed value up to 200 times, within 32 KiB, and the process remembers a type that has varied.
+`deploy` names the same types, except in a task's argument. Methods that make a map of a list show none of those signs, so a write also marshals a changed value up to 200 times, within 32 KiB, and the process remembers a type that has varied.
 
 **The cost.** A type that sorts its map needs a declaration that it could do without. A write that changes an undeclared value with a list or a map in it pays for the samples. A first build that declared nothing cannot change such values after a rollback to it, and its own deploy warns of that.
 
 **What is left.** An undeclared value of many kilobytes, whose methods make a small map of a list, gets few samples. It can match by chance until the process has once seen it vary.
-And a first build takes the lines that `import` gives it for its own, though another build may have exported them.
+And a first build takes the lines that `import` gives it for its own, though another build may have exported them. Each has an expected-failure test.
 
 ## What no rule can end
 

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/fxamacker/cbor/v2"
@@ -164,7 +165,10 @@ func TestAValueThatHoldsAMapIsNeverRefusedAtRandom(t *testing.T) {
 	}
 
 	second := statetest.NewTable[labels]("t")
-	expectError(t, store.Check(second), "state_test.labels", "Understands")
+	refusal := store.Check(second)
+	if expectError(t, refusal, "state_test.labels", "Understands"); strings.Contains(refusal.Error(), "TrustMethods") {
+		t.Errorf("the refusal advises an option that drops bytes: %v", refusal)
+	}
 	later := store.DeployBreaking(second).Context()
 	for i := range 50 {
 		expectError(t, add(ctx, first, 2+i), "nothing was written")
@@ -282,7 +286,7 @@ func TestOnlyTrustedMethodsDropBytes(t *testing.T) {
 	}
 	draining, newest := store.Deploy(trusted).Context(), store.Deploy(trusted).Context()
 	must.Pass(t, change(draining, trusted, func(m *member) { m.Visits++ }))
-	expectOfNewBuild(newest, t, trusted, member{1, site{city: "Lisbon"}, 5})
+	expectOfNewBuild(newest, t, trusted, member{1, lisbon, 5})
 	must.Pass(t, change(draining, trusted, move))
 	expectError(t, change(newest, trusted, func(m *member) { m.Permits++ }), "the field Permits")
 	expectOfNewBuild(newest, t, trusted, member{1, site{city: "Porto"}, 5})

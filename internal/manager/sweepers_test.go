@@ -8,6 +8,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/manager/fleet"
+	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 func TestASweepGoesToAProcessThatUsesItsTable(t *testing.T) {
@@ -41,6 +42,21 @@ func TestASweepGoesToAProcessThatUsesItsTable(t *testing.T) {
 	if next, _ := chosen.next(7, sweeps, nodes); next.fit[sweeps[1]].machine != "a" {
 		t.Errorf("without its machine, the sweepers are %+v", next)
 	}
+}
+
+// Such a build reports no users and checks for none, so it converts wherever it is told to.
+func TestASweepOfABuildOfV09GoesToTheModuleThatUsesItsTable(t *testing.T) {
+	running := []control.ModuleStatus{{}}
+	processes := []control.ProcessStatus{{Slot: "main", Running: running}, {Slot: "vault", Running: running}}
+	status := &control.Status{Machine: control.Machine{Name: "a"}, Versions: []control.VersionStatus{{Version: 7, Processes: processes}}}
+	sweeps := []string{"sealed"}
+	chosen, _ := sweepers{}.next(7, sweeps, []fleet.Node{{Status: status, Up: true}})
+	var orders control.VersionOrders
+	var wrong error
+	if chosen.order(&orders, "a", sweeps); len(orders.Sweep) > 0 {
+		wrong = fmt.Errorf("the first process is to sweep %v, whichever modules it has", orders.Sweep)
+	}
+	knownbug.Expect(t, "build-of-v09-sweeps-anywhere", wrong)
 }
 
 func TestATablesUsersAreRememberedForTheirBinaryAlone(t *testing.T) {

@@ -5,6 +5,5 @@
 - **Cause:** A version that a later build may have followed kept the stored bytes of each value that read as unchanged, in case they hid something. It did so even for a type that the program had vouched for.
   A draining version did the same, and so did every version for a map's key with `Understands`.
 - **Fix:** A type that is trusted, or whose `Understands` accepts the stored bytes, is stored as its methods give it, whichever version writes.
-- **Cost:** An old version's write of another field now drops what a later build added to a trusted type, as a change of that value always did. That is what the option says. Refusing such writes was the other choice,
-  but a type with a nonce would then fail at every write during each rollout. `TestOnlyTrustedMethodsDropBytes` asserted the old behaviour in one line, and now asserts the new.
+- **What that broke:** An old version's write of another field then [dropped what a later build had added](trusted-type-loses-field-in-rollout.md). So for a trusted type the fix now holds for a `Put`, and for an `Update` that changes nothing.
 - **Test:** `TestAWriteOfATypeThatTheProgramVouchesForStoresTheBytesThatItWasGiven`. The fix is in the library, so a program has it once it is built again.

@@ -94,7 +94,7 @@ func (d *Declaration) write(data []byte, from int, s stored, use schema.Use, who
 		data, err = s.carry(d.forms[to].root, data, whole)
 	}
 	if err == nil {
-		data, err = d.preserve(s, use, to, data)
+		data, err = d.preserve(s, use, to, data, whole)
 	}
 	if err != nil {
 		return nil, err

@@ -41,6 +41,12 @@ func WithEditionsOf(described []schema.Table, tables []Any, build func() uint64)
 				t.Varying, t.Build = append(t.Varying, typ.String()), build()
 			}
 		}
+		for _, typ := range d.trusted {
+			if t.Trusted == nil {
+				t.Trusted = map[string]uint64{}
+			}
+			t.Trusted[typ.String()] = editionOf(typ)
+		}
 		slices.Sort(t.Varying)
 		t.Varying = slices.Compact(t.Varying)
 	}

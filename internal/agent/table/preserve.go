@@ -34,8 +34,8 @@ type preserver struct {
 	declared map[*node]bool
 }
 
-// preserve returns data, which has the schema d.forms[to], with the hidden bytes of s that it would otherwise drop.
-func (d *Declaration) preserve(s stored, use schema.Use, to int, data []byte) ([]byte, error) {
+// preserve returns data, which has the schema d.forms[to], with the hidden bytes of s that it would otherwise drop. Whole is as in edit.
+func (d *Declaration) preserve(s stored, use schema.Use, to int, data []byte, whole bool) ([]byte, error) {
 	from := d.forms[s.place]
 	if s.value == nil || !from.root.hides || !from.marshals && s.unknown == "" {
 		return data, nil
@@ -63,8 +63,13 @@ func (d *Declaration) preserve(s stored, use schema.Use, to int, data []byte) ([
 	if err := errors.Join(p.checkCarriers(), p.checkKeys()); err != nil {
 		return nil, err
 	}
-	kept, err := p.keepMarshalled()
-	return spliced(data, kept), err
+	unchanged, err := p.keepMarshalled()
+	if err != nil {
+		return nil, err
+	}
+	return p.withTrusted(data, unchanged, func(kept []byte) bool {
+		return whole || !p.converts && s.hash == 0 && (bytes.Equal(kept, old) || len(s.kept) > 0 && sameFields(from.root, old, kept))
+	})
 }
 
 // A spelling is some bytes of one type.
@@ -73,8 +78,8 @@ type spelling struct {
 	data string
 }
 
-// readOld fills readings. A type that the program trusts, or that says it understands the stored bytes, is written as it is given,
-// since the new bytes may matter, as under a new key. Only the newest build gives any other unchanged value a new spelling.
+// readOld fills readings. A type that says it understands the stored bytes is written as it is given, since the new bytes
+// may matter, as under a new key. Only the newest build is free to give any other unchanged value a new spelling.
 func (p *preserver) readOld() {
 	written := map[spelling]bool{}
 	for _, n := range p.next.marshalled {
@@ -83,7 +88,7 @@ func (p *preserver) readOld() {
 	p.readings, p.declared = map[*node]*reading{}, map[*node]bool{}
 	rd := reader{own: p.use.Own}
 	for _, n := range p.old.marshalled {
-		if n.data == nil || written[spelling{n.typ, string(n.data)}] || slices.Contains(p.trusted, n.typ) {
+		if n.data == nil || written[spelling{n.typ, string(n.data)}] || p.trusts(n) && !p.use.Superseded {
 			continue
 		}
 		r := rd.readAgain(n.part, n.data)
@@ -112,7 +117,7 @@ func (p *preserver) hasEveryRest() bool {
 // mayReplace reports whether a write may change a stored value.
 func (p *preserver) mayReplace(n *node) bool {
 	r := p.readings[n]
-	return r == nil || r.understood
+	return r == nil || r.understood || p.trusts(n)
 }
 
 // classify gives each holder its class.
@@ -244,9 +249,9 @@ func (p *preserver) checkKeys() error {
 	return nil
 }
 
-// keepMarshalled returns the stored bytes that are to stand for the values which the program has not changed.
-func (p *preserver) keepMarshalled() (map[*node][]byte, error) {
-	kept := map[*node][]byte{}
+// keepMarshalled returns the stored values whose bytes may stand for those which the program has not changed, by their new nodes.
+func (p *preserver) keepMarshalled() (map[*node]*node, error) {
+	kept := map[*node]*node{}
 	// Stored values can look alike and hide different bytes. Only their order in one place tells them apart, and only if none came or went.
 	pair := func(byOrder bool) func(old, next []*node) int {
 		return func(old, next []*node) int {
@@ -260,7 +265,7 @@ func (p *preserver) keepMarshalled() (map[*node][]byte, error) {
 			count := min(len(old), len(next))
 			for i, n := range old[:count] {
 				if p.readings[n] != nil && !p.declared[n] {
-					kept[next[i]] = n.data
+					kept[next[i]] = n
 				}
 			}
 			return count
@@ -280,7 +285,7 @@ func (p *preserver) keepMarshalled() (map[*node][]byte, error) {
 				"if the methods have read them all, say so by a method Understands, and if those bytes are not wanted, give the table state.TrustMethods", n.described(), n.typ)
 		}
 	}
-	return kept, nil
+	return kept, p.checkUnmatched(m)
 }
 
 // refuse gives a refusal if a later version may take the retry.

@@ -127,8 +127,11 @@ func (s *Session) use(d *Declaration) schema.Use {
 		return schema.Use{Own: d.checked} // No manager runs another build.
 	}
 	use := p.Uses[d.schema.Name]
-	if use.Own != nil && s.config.Serves != nil && !s.config.Serves() {
-		use.Own = nil
+	if (use.Own != nil || d.trusted != nil) && s.config.Serves != nil && !s.config.Serves() {
+		use.Superseded, use.Draining = true, true
+		if !use.Restarts {
+			use.Own = nil
+		}
 	}
 	return use
 }

@@ -10,14 +10,16 @@ import (
 // A write is refused if it would drop stored bytes that its version does not understand. This file tells
 // a version what it needs to know of the others for that, and tells the operator when it can happen.
 
-// beside returns r's uses with Superseded, Draining, Plain, Lacked and Undeclared.
+// beside returns r's uses with what changes as other versions come.
 func (c *Catalog) beside(r Release, uses map[string]Use) map[string]Use {
 	draining := slices.ContainsFunc(c.Releases, func(later Release) bool { return later.Version > r.Version && later.Phase != Admitted })
 	uses = maps.Clone(uses)
 	for _, t := range r.Tables {
 		if use, ok := uses[t.Name]; ok {
 			use.Superseded, use.Draining, use.Plain, use.Lacked = draining || r.Rollback, draining, c.plain(t), c.lacked(t)
-			if use.Undeclared = c.undeclared(t); draining {
+			use.Changed = c.changedSince(r.Version, t, use.Changed)
+			use.Restarts = use.Own != nil && c.isRestarted(r.Version, t)
+			if use.Undeclared = c.undeclared(t); draining && !use.Restarts {
 				use.Own = nil
 			}
 			uses[t.Name] = use
@@ -26,10 +28,10 @@ func (c *Catalog) beside(r Release, uses map[string]Use) map[string]Use {
 	return uses
 }
 
-// changedEditions names the types that both tables have, in different editions.
-func changedEditions(a, b Table) (types []string) {
-	for name, edition := range a.Editions {
-		if other, has := b.Editions[name]; has && other != edition {
+// changedEditions names the types that both have, in different editions.
+func changedEditions(a, b map[string]uint64) (types []string) {
+	for name, edition := range a {
+		if other, has := b[name]; has && other != edition {
 			types = append(types, name)
 		}
 	}
@@ -84,12 +86,12 @@ func (c *Catalog) Warnings(tables []Table, erase []FieldName) (warnings []string
 		warn := func(format string, args ...any) {
 			warnings = append(warnings, fmt.Sprintf("table %q: ", t.Name)+fmt.Sprintf(format, args...))
 		}
-		for _, name := range changedEditions(t, last) {
+		for _, name := range changedEditions(t.Editions, last.Editions) {
 			warn("%s marshals itself, and has changed; a write that changes such a value is refused if its version's methods "+
 				"would drop some of the stored bytes, as during this rollout or after a rollback", name)
 		}
-		for _, name := range t.Varying {
-			warn("%s may write one value in several ways, so it needs the method Understands, or state.TrustMethods, "+
+		for _, name := range t.changeableVarying() {
+			warn("%s may write one value in several ways, so it needs the method Understands "+
 				"for a write to change such a value once another build may have stored it", name)
 		}
 		for _, f := range t.Forms {

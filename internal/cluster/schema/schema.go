@@ -69,8 +69,10 @@ type Table struct {
 	// Refilled has those of the Indexes whose entries depend on this build's marshalling methods, sorted.
 	Refilled []string `cbor:",omitempty" json:",omitempty"`
 	// Editions has a hash of each type in it that marshals itself and is not trusted, by the type's name. One that changes suggests
-	// other methods. Only the description that a deploy asks for has them, Varying and Build, so Equal leaves those out.
+	// other methods. Only the description that a deploy asks for has them, Trusted, Varying and Build, so Equal leaves those out.
 	Editions map[string]uint64 `cbor:",omitempty" json:",omitempty"`
+	// Trusted is Editions for the types that are trusted.
+	Trusted map[string]uint64 `cbor:",omitempty" json:",omitempty"`
 	// Varying names those of the Editions that may write one value in several ways, and lack the method Understands.
 	Varying []string `cbor:",omitempty" json:",omitempty"`
 	// Build is a hash of the binary, if there are such types.

@@ -22,8 +22,10 @@ type Use struct {
 	// Indexes has the epoch of each index that it declares. Ends has those that it must end before it writes.
 	Indexes map[string]Epoch `cbor:",omitempty"`
 	Ends    []IndexEpoch     `cbor:",omitempty"`
-	// Own names those of the table's Varying types that no other build has written. A Policy has none once a later version serves.
+	// Own names those of the table's Varying types that no other build has written. A Policy has none once another binary may serve.
 	Own []string `cbor:",omitempty"`
+	// Changed names those of its Trusted types that a later build has in another edition.
+	Changed []string `cbor:",omitempty"`
 
 	// The rest is only in a Policy, since it changes as other versions come: see beside.
 
@@ -31,6 +33,8 @@ type Use struct {
 	Superseded bool `cbor:",omitempty"`
 	// Draining is set if a later version serves, and so would be given a retry.
 	Draining bool `cbor:",omitempty"`
+	// Restarts is set if it has Own, and is followed only by versions of its own binary, of which one at least has been admitted.
+	Restarts bool `cbor:",omitempty"`
 	// Plain has, by the number of a schema, the fields that the version lacks and whose zero reads like no field.
 	Plain map[uint64][]string `cbor:",omitempty"`
 	// Lacked describes the fields that other builds declare in the version's newest schema, if that has a state.Rest.

@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 // A type whose methods write one value in several ways cannot show that it has read all of some stored bytes. It needs no
@@ -36,6 +38,26 @@ func (c *Catalog) lastCut(table string) (*Release, Table) {
 
 func (t Table) sameBuild(other Table) bool { return t.Build != 0 && t.Build == other.Build }
 
+// isRestarted reports whether a version has later ones, and all of them have its binary.
+func (c *Catalog) isRestarted(version uint64, t Table) (is bool) {
+	for _, r := range c.Releases {
+		if other, _ := r.table(t.Name); r.Version > version {
+			if is = t.sameBuild(other); !is {
+				return false
+			}
+		}
+	}
+	return is
+}
+
+// changeableVarying returns those of Varying whose stored values a program can change. It only ever sends and reads a task's argument.
+func (t Table) changeableVarying() []string {
+	if strings.HasPrefix(t.Name, kv.QueuePrefix) {
+		return nil
+	}
+	return t.Varying
+}
+
 // disown records that a table may have been given the records of any build.
 func (c *Catalog) disown(table string) {
 	for i, r := range c.Releases {
@@ -52,13 +74,13 @@ func (c *Catalog) checkVarying(t Table, consent Consent) error {
 		return nil
 	}
 	own := c.own(t)
-	types := slices.DeleteFunc(slices.Clone(t.Varying), func(name string) bool { return slices.Contains(own, name) })
+	types := slices.DeleteFunc(slices.Clone(t.changeableVarying()), func(name string) bool { return slices.Contains(own, name) })
 	if len(types) == 0 {
 		return nil
 	}
 	return fmt.Errorf("%w: the marshalling methods of %s may write one value in several ways, so they cannot show that they read all that "+
 		"another build has stored, and every write that changes such a value would be refused; give the type the method Understands, "+
-		"or the table state.TrustMethods, or pass --allow-breaking if no write changes one", ErrBreaking, strings.Join(types, " and "))
+		"or pass --allow-breaking if no write changes one", ErrBreaking, strings.Join(types, " and "))
 }
 
 // holdsType reports whether the records that t reads may hold a type that marshals itself.

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 func TestATypeWhoseBytesVaryNeedsADeclarationOnceAnotherBuildMayHaveStoredIt(t *testing.T) {
@@ -52,9 +53,45 @@ func TestATypeWhoseBytesVaryNeedsADeclarationOnceAnotherBuildMayHaveStoredIt(t *
 		if own := c.Policy(9).Uses["orders"].Own; test.own != (own != nil) {
 			t.Errorf("%s: the version's own types are %q", name, own)
 		}
-		if own := c.Policy(uint64(len(test.served))).Uses["orders"].Own; own != nil && !test.refused {
+		if own := c.Policy(uint64(len(test.served))).Uses["orders"].Own; (own != nil) != (name == "the same binary") && !test.refused {
 			t.Errorf("%s: the draining version's own types are %q", name, own)
 		}
+	}
+}
+
+func varyingIn(name string, build uint64) []Table {
+	tables := ordersWith(1, Field{Path: "To", Type: "shop.Address", Package: "shop"})
+	tables[0].Name, tables[0].Varying, tables[0].Build = name, []string{"shop.Address"}, build
+	return tables
+}
+
+func TestAVersionKeepsItsOwnTypesWhileOnlyItsBinaryFollowsIt(t *testing.T) {
+	var c Catalog
+	expect := func(when string, own, restarts bool) {
+		t.Helper()
+		if use := c.Policy(1).Uses["orders"]; (use.Own != nil) != own || use.Restarts != restarts {
+			t.Errorf("%s, the use is %+v", when, use)
+		}
+	}
+	cutTo(t, &c, 1, varyingIn("orders", 1), Consent{})
+	expect("alone", true, false)
+	must.Pass(t, c.Admit(2, varyingIn("orders", 2), Consent{Breaking: true}))
+	expect("before the cut to another binary", true, false)
+	must.Pass(t, c.Admit(3, varyingIn("orders", 1), Consent{}))
+	expect("before a restart", true, true)
+	c.Cut(3)
+	expect("after a restart", true, true)
+	must.Pass(t, c.Admit(4, varyingIn("orders", 2), Consent{Breaking: true}))
+	expect("once another binary may follow that", false, false)
+}
+
+func TestATasksArgumentWhoseBytesVaryNeedsNoDeclaration(t *testing.T) {
+	var c Catalog
+	cutTo(t, &c, 1, varyingIn(kv.QueuePrefix+"send", 1), Consent{})
+	next := varyingIn(kv.QueuePrefix+"send", 2)
+	must.Pass(t, c.Check(next, Consent{}))
+	if warnings := c.Warnings(next, nil); warnings != nil {
+		t.Errorf("got %q", warnings)
 	}
 }
 
