@@ -1,0 +1,7 @@
+# A bad release whose secrets are not apart waits for an operator
+
+- **Found by:** a model reading [the journal on secrets](../secrets-apart.md#files-that-still-hold-keys). Most of it has been fixed.
+- **How it shows:** A release changes the binary, a text and another setting. It also removes a setting, or adds one inside braces or a list. It is judged bad and goes on serving, with the notice `bad_release_serves`. v0.8.0 rolled it back.
+- **Cause:** The earlier file may revive a rotated key. The serving file lacks a setting of the earlier binary, or has one that cannot be cut out as a line.
+- **Not fixed.** A file that begins with `secrets = "apart"` is always rolled back.
+- **Test:** `TestABadReleaseThatRotatesAKeyAndReshapesItsSettingsIsRolledBack`, an expected failure.
