@@ -139,7 +139,43 @@ func (c *Client) Resolve(ctx context.Context, file []byte) ([]byte, error) {
 
 // ChangeSecrets makes a change, and follows any rollout that it needs as Deploy does.
 // If a rollback overtakes that, it follows the rollback, which has the new values too.
+// It fails if another rollout has meanwhile brought a file that does not name the secrets, and so may hold their old values.
 func (c *Client) ChangeSecrets(ctx context.Context, change SecretsChange, progress func(Rollout)) (Rollout, error) {
+	before, err := c.usedAmong(ctx, change.Set)
+	if err != nil {
+		return Rollout{}, err
+	}
+	r, err := c.changeAndFollow(ctx, change, progress)
+	if err != nil || r.Version == 0 && before == nil {
+		return r, err
+	}
+	after, err := c.usedAmong(ctx, change.Set)
+	if err != nil {
+		return r, fmt.Errorf("the new value is stored; `placewell secret list` tells whether it serves: %w", err)
+	}
+	unnamed := slices.DeleteFunc(before, func(name string) bool { return slices.Contains(after, name) })
+	if after == nil {
+		unnamed = slices.Sorted(maps.Keys(change.Set))
+	}
+	if len(unnamed) > 0 {
+		return r, fmt.Errorf("the new value is stored but does not serve: another rollout has brought a file of settings that does not name the secrets %q, "+
+			"and may hold the old value; deploy a file that names them", unnamed)
+	}
+	return r, nil
+}
+
+// usedAmong returns those of some secrets that the serving version names.
+func (c *Client) usedAmong(ctx context.Context, set map[string]string) (names []string, _ error) {
+	secrets, err := callUpgraded(ctx, c, "a secret", OpSecrets, struct{}{})
+	for _, secret := range secrets {
+		if secret.Used && set[secret.Name] != "" {
+			names = append(names, secret.Name)
+		}
+	}
+	return names, err
+}
+
+func (c *Client) changeAndFollow(ctx context.Context, change SecretsChange, progress func(Rollout)) (Rollout, error) {
 	change.ID = cmp.Or(change.ID, rand.Text())
 	r, err := callUpgraded(ctx, c, "a secret", OpChangeSecrets, change)
 	if err != nil || r.Version == 0 {
