@@ -122,6 +122,20 @@ func TestNoRollbackToTheSameBinaryRevivesARotatedSecretUnasked(t *testing.T) {
 	})
 }
 
+func TestNoRollbackRevivesARotatedSecretWhoseSettingWasRenamed(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c, before := startCluster(t, 1, 3, shortLease), judged("m.formerly = 'leaked'")
+		before.Release.Program.Settings = []string{"m.formerly", "m.mode"}
+		c.deploy("b1", before)
+		c.setKey("leaked")
+		c.deploy("b2", apart(""))
+		must(c.Rollback(t.Context(), admin.Deploy{DryRun: true}, nil))(t)
+		c.setKey("rotated")
+		_, err := c.Rollback(t.Context(), admin.Deploy{}, nil)
+		c.mentions(err, "m.formerly may be a key that you have revoked")
+	})
+}
+
 func TestTheNameOfASecretNeverBecomesAValue(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		c := startWithKey(t)

@@ -14,7 +14,7 @@ func deployOver(t *testing.T, binary, before, after string) (*cluster, error) {
 	c := startCluster(t, 1, 3, shortLease)
 	good, bad := judged(before), judged(after)
 	bad.Release.Program.Settings = []string{"m.key", "m.mode", "m." + answers500, "m.peers.host", "m.link.key", "m.link." + answers500}
-	good.Release.Program.Settings = append([]string{"m.banner", "m.peers.port"}, bad.Release.Program.Settings...)
+	good.Release.Program.Settings = append([]string{"m.banner", "m.formerly", "m.peers.port"}, bad.Release.Program.Settings...)
 	bad.Release.Program.Settings = append(bad.Release.Program.Settings, "m.added", "m.peers.readonly")
 	c.deploy("b1", good)
 	c.deploy("b2", good)
@@ -52,6 +52,7 @@ func TestAKeyStaysRotatedWhenAnotherTextIsTheFault(t *testing.T) {
 		"with another binary":             {"b3", "m.key = 'leaked'\nm.mode = 'works'", "m.key = 'new'\nm.mode = '" + answers500 + "'"},
 		"a flag is the fault":             {"b3", "m.key = 'leaked'", "m.key = 'new'\nm.'" + answers500 + "' = true"},
 		"the binary has lost a setting":   {"b3", "m.key = 'leaked'\nm.banner = 1", "m.key = 'new'\nm.'" + answers500 + "' = true"},
+		"the key has another name":        {brokenBinary, "m.formerly = 'leaked'", "m.added = 'new'"},
 		"the key itself fails requests":   {"b2", "m.key = 'leaked'", "m.key = '" + answers500 + "'"},
 		"the earlier binary rejects it":   {brokenBinary, "m.key = 'leaked'", "m.key = '" + needsBroken + "'"},
 		"it was removed from a list":      {"b2", "m.key = ['a', 'leaked']", "m.key = ['a', '" + answers500 + "']"},

@@ -21,8 +21,9 @@ import (
 const NotRestored = "does not restore "
 
 // Withdrawn names the settings in which an earlier release has a text that the serving one has replaced or removed, as it
-// would a leaked key. What the serving binary does not know does not count, since it had to be removed.
+// would a leaked key. What the serving binary does not know had to be removed, so it counts only if it may have moved.
 func Withdrawn(serving, earlier *control.Release) (names []string) {
+	names = mayHaveMoved(serving, earlier)
 	now := flatten(serving.Config, listedBy(serving, earlier)...)
 	for name, then := range flatten(earlier.Config, listedBy(serving, earlier)...) {
 		if setting, has := now[name].(given); has {
@@ -33,7 +34,7 @@ func Withdrawn(serving, earlier *control.Release) (names []string) {
 		}
 	}
 	slices.Sort(names)
-	return names
+	return slices.Compact(names)
 }
 
 // KeepTexts returns the earlier settings, with the serving ones' text in place of each that has been replaced. That leaves a text that
