@@ -8,5 +8,6 @@
 | With a shard down, the headlines blamed CPU, or said that the other zones carried the load. | They ignored the store. | They name the shard that does not answer. | `TestHeadlinesSayWhatIsHappening` |
 | Six machines survived a zone's loss, and were said to need nine. | A fleet survives at 85% of its CPU, and is sized for 80% with some slack. | The note calls that a margin. | `TestAFleetThatSurvivesIsNotSaidToNeedMoreMachines` |
 | "Store servers 0 of 3" showed while one ran. | The figure counts the healthy ones. | Its note says how many run. | `TestServersThatAnswerAreNamedWhenNoneIsHealthy` |
+| The table of routes hid rows with no sign of it. | It scrolls, and a browser may show no bar. | Its heading counts the rows. | `TestTheTableOfRoutesSaysHowManyRowsItHas` |
 | A deploy called dead machines "reconnecting". | The leader cannot know that. | It says that they have yet to report. | None, since only the wording changed. |
 | The help said that `--judge-for 0` keeps a version whatever it does. | It was older than the copies of requests. | It names them. | None, since only the wording changed. |

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/dashboard"
 	"github.com/placewell/placewell/internal/manager/dashboard/dashboardtest"
 )
@@ -23,6 +24,17 @@ func TestOnlyThePageAndItsAssetsAreServed(t *testing.T) {
 		if got, _, _ := strings.Cut(document.Type, ";"); err != nil || got != kind || (kind == "") != (len(document.Body) == 0) {
 			t.Errorf("%q gave %d bytes of %q, %v; want %q", reference, len(document.Body), document.Type, err, kind)
 		}
+	}
+}
+
+// The table scrolls, and a browser may show no bar for that.
+func TestTheTableOfRoutesSaysHowManyRowsItHas(t *testing.T) {
+	var v dashboard.View
+	for i := range 30 {
+		v.Routes = append(v.Routes, admin.Route{Pattern: fmt.Sprint("/", i)})
+	}
+	if document, err := dashboard.Render("", showing(v)); err != nil || !strings.Contains(string(document.Body), "30 in all") {
+		t.Errorf("the page does not count its routes (error: %v)", err)
 	}
 }
 
