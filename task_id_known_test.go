@@ -44,16 +44,3 @@ func TestEqualTasksThatAreSentOneInEachAttemptHaveTheirOwnIDs(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "equal-sends-share-task-id", sharedID(t, payInstalment, payInstalment))
 }
-
-// Each attempt is refused at its second instalment, so each sends just one.
-func TestARetryDoesNotGetPastTheRefusalOfAnEqualTask(t *testing.T) {
-	t.Parallel()
-	payTheRest := func(ctx context.Context) error {
-		paid, _, err := instalments.Get(ctx, "booking")
-		for ; paid < 3 && err == nil; paid++ {
-			err = payInstalment(ctx)
-		}
-		return err
-	}
-	knownbug.Expect(t, "retry-gets-past-refused-equal-task", sharedID(t, payTheRest, payTheRest, payTheRest))
-}

@@ -255,3 +255,16 @@ func TestWorkThatOutlivesATasksCallGivesTheSameIDs(t *testing.T) {
 		seen.take() // The first of the two may have been sent, and is no part of the next layout.
 	})
 }
+
+// Each attempt would be refused at its second instalment, and so send just one.
+func TestARetryDoesNotGetPastTheRefusalOfAnEqualTask(t *testing.T) {
+	t.Parallel()
+	payTheRest := func(ctx context.Context) error {
+		paid, _, err := instalments.Get(ctx, "booking")
+		for ; paid < 3 && err == nil; paid++ {
+			err = payInstalment(ctx)
+		}
+		return err
+	}
+	must.Pass(t, sharedID(t, payTheRest, payTheRest, payTheRest))
+}

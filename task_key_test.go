@@ -238,10 +238,10 @@ func TestTheKeyIsPartOfWhatATaskSends(t *testing.T) {
 		}
 		send := func(options ...placewell.SendOption) error { return errand.Send(ctx, "child", options...) }
 		err := errors.Join(send(), send(placewell.Key("a")), send(placewell.Key("b")), send(placewell.Key("a"), placewell.Named("again")))
-		expectCause(t, send(placewell.Key("a")), "already sent an equal task")
 		if placewell.TaskAttempt(ctx) == 1 {
 			return errors.New("once more")
 		}
+		expectCause(t, send(placewell.Key("a")), "already sent an equal task") // An attempt that has had this is not retried.
 		return err
 	}, placewell.Retries(1)))
 	must.Pass(t, errors.Join(errand.Send(p.Context(), "parent"), p.RunTasks(time.Hour)))

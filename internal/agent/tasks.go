@@ -125,9 +125,9 @@ func (r *taskRunners) oldest() control.Version {
 
 func (a *Agent) attemptTask(ctx context.Context, e *versionState, m *method, kind *task.Kind, t *queue.Task) (started bool, _ error) {
 	var served *frame
+	tally := new(table.LocalTally)
 	work := func(f *frame, replica *host.Replica) error {
 		served = f
-		tally := new(table.LocalTally)
 		f.scope.metadata = &metadata{values: map[string]string{attemptKey: t.ID + " " + strconv.Itoa(t.Attempts+1)}, tally: tally}
 		setID(&f.scope.request.failures, t.ID)
 		body := func(ctx context.Context) error {
@@ -156,5 +156,5 @@ func (a *Agent) attemptTask(ctx context.Context, e *versionState, m *method, kin
 		end.err = abandoned(m.name, context.Canceled)
 	}
 	a.recordCall(served, end)
-	return started, a.config.Settings.Hide(errors.Join(refusal, end.err))
+	return started, a.config.Settings.Hide(tally.Ended(errors.Join(refusal, end.err)))
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/base32"
 	"errors"
+	"fmt"
 	"math"
 	"reflect"
 	"slices"
@@ -80,6 +81,22 @@ type LocalTally struct {
 	// taken has what each transaction would give back, and aborted has those that have done so.
 	taken   map[uint64][]TallyChange
 	aborted map[uint64]bool
+	// lackedName is set once a task has been refused for want of a name.
+	lackedName bool
+}
+
+// ErrNeedsNames marks the failure of an attempt that must not be retried. A retry that went on where it
+// stopped would be allowed its next equal task, and give that the ID of the first.
+var ErrNeedsNames = errors.New("it is not retried, since its equal tasks have no names")
+
+// Ended returns the error of an attempt that has ended with err.
+func (t *LocalTally) Ended(err error) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if err != nil && t.lackedName {
+		return fmt.Errorf("%w; %w", err, ErrNeedsNames)
+	}
+	return err
 }
 
 // Apply implements Tally.
@@ -112,6 +129,7 @@ func (t *LocalTally) take(change TallyChange) uint64 {
 	case t.aborted[change.Txn]: // A call has outlasted its transaction, and its task will never exist.
 		return 0
 	case !numbered && len(free) == 0 && t.issued[change.Task] > 0:
+		t.lackedName = t.lackedName || !change.Named
 		return noNumber
 	case len(free) > 0:
 		change.Number, t.returned[change.Task] = free[0], free[1:]

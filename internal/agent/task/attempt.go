@@ -102,7 +102,7 @@ func (a *attempt) moved(state queue.State, after time.Duration) *queue.Task {
 func (a *attempt) failed(cause error) (next *queue.Task) {
 	log := a.Log.With("task", a.Name, "request_id", a.task.ID, "attempt", a.task.Attempts+1, "error", cause)
 	next = a.moved(queue.Failed, 0)
-	if a.task.Attempts < a.Retries {
+	if a.task.Attempts < a.Retries && !errors.Is(cause, table.ErrNeedsNames) {
 		pause := min(firstRetry<<min(a.task.Attempts, 20), lastRetry)
 		next = a.moved(queue.Waiting, pause+rand.N(pause/2))
 	}
