@@ -33,9 +33,9 @@ func (d *Declaration) handOver(s *Session, a *storedArgument, afresh []byte) ([]
 	if f, place, ok := a.kind.numbered(a.record, theirs); ok && place == 0 && ours.Form == 0 && a.kind.forms[0].ID == d.forms[0].ID {
 		// The two kinds have their own histories, and a deploy checks and erases only the fields that a kind is known to hold.
 		isUnknown := func(field schema.Field) bool {
-			return !slices.ContainsFunc(ours.Undeclared, func(f schema.Field) bool { return f.Path == field.Path && f.Type == field.Type })
+			return !slices.ContainsFunc(ours.Lacked, func(f schema.Field) bool { return f.Path == field.Path && f.Type == field.Type })
 		}
-		if !slices.ContainsFunc(theirs.Undeclared, isUnknown) {
+		if !slices.ContainsFunc(theirs.Lacked, isUnknown) {
 			record, err := a.kind.withoutErasedFields(a.record, theirs)
 			if err != nil {
 				return nil, err

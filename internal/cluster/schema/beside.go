@@ -19,7 +19,7 @@ func (c *Catalog) beside(r Release, uses map[string]Use) map[string]Use {
 			use.Superseded, use.Draining, use.Plain, use.Lacked = draining || r.Rollback, draining, c.plain(t), c.lacked(t)
 			use.Changed = c.changedSince(r.Version, t, use.Changed)
 			use.Restarts = use.Own != nil && c.isRestarted(r.Version, t)
-			if use.Undeclared = c.undeclared(t); draining && !use.Restarts {
+			if draining && !use.Restarts {
 				use.Own = nil
 			}
 			uses[t.Name] = use
@@ -50,17 +50,6 @@ func (c *Catalog) plain(t Table) (plain map[uint64][]string) {
 		}
 	}
 	return plain
-}
-
-// undeclared returns Use.Undeclared.
-func (c *Catalog) undeclared(t Table) (undeclared []Field) {
-	declared := byPath(t.Forms[0].Fields)
-	for _, field := range c.fields(t.Name, t.Forms[0].Number) {
-		if _, declares := declared[field.Path]; !declares {
-			undeclared = append(undeclared, field)
-		}
-	}
-	return undeclared
 }
 
 // inRests returns those of fields that a build with the form f holds in a Rest, which a program can leave behind.

@@ -15,9 +15,6 @@ func (f Field) NameIn(parent string) (name string, isMember bool) {
 // lacked returns Use.Lacked.
 func (c *Catalog) lacked(t Table) []Field {
 	f := t.Forms[0]
-	if !slices.ContainsFunc(f.Fields, func(field Field) bool { return field.Carrier != 0 }) {
-		return nil
-	}
 	declared := byPath(f.Fields)
 	return slices.DeleteFunc(slices.Clone(c.fields(t.Name, f.Number)), func(field Field) bool {
 		_, declares := declared[field.Path]

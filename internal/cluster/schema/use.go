@@ -37,10 +37,8 @@ type Use struct {
 	Restarts bool `cbor:",omitempty"`
 	// Plain has, by the number of a schema, the fields that the version lacks and whose zero reads like no field.
 	Plain map[uint64][]string `cbor:",omitempty"`
-	// Lacked describes the fields that other builds declare in the version's newest schema, if that has a state.Rest.
+	// Lacked describes the fields that other builds declare in the version's newest schema.
 	Lacked []Field `cbor:",omitempty"`
-	// Undeclared is Lacked for a schema with or without one.
-	Undeclared []Field `cbor:",omitempty"`
 }
 
 // Erased returns the stamp of the latest erasure, or 0.
