@@ -22,6 +22,17 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [restarts](restarts.md) | A restart has the standing of its build |
 | [schedule-periods](schedule-periods.md) | Why the managers say since when a schedule has served |
 | [second-pass-for-all](second-pass-for-all.md) | Why every request that is not safe to repeat passes through HAProxy twice |
+| [trusted-bytes](trusted-bytes.md) | What a version behind a later build stores for a trusted value that it has not changed |
+| [old-disks-and-old-majorities](old-disks-and-old-majorities.md) | The hosts as witnesses, the fence after `recover`, and a clock against snapshots of memory |
+| [check-unfixable](check-unfixable.md) | Which arguments that no fix is possible stand, and which leave one to try |
+| [check-ci](check-ci.md) | A check of the changes to CI |
+| [check-true-trials](check-true-trials.md) | A check of the fixes of copies, task IDs and early answers |
+| [check-single-commit](check-single-commit.md) | A check of the fixes of commits, and a half-upgraded cluster |
+| [check-bytes-and-import](check-bytes-and-import.md) | A check of the fixes of marshalling, import and export |
+| [check-restarts](check-restarts.md) | A check of the fixes of secrets, backups and standbys |
+| [check-second-pass](check-second-pass.md) | A check of the fixes of the proxy and of tasks |
+| [check-old-majorities](check-old-majorities.md) | A check of the fixes of old disks and old majorities |
+| [check-three-tests](check-three-tests.md) | A check of three tests that changed |
 | **The whole** | |
 | [short-manual](short-manual.md) | How the manual lost a third of its words while it gained seven features' pages |
 | [details](details) | Rare cases, exact thresholds and single runs that the manual no longer lists |

@@ -337,7 +337,7 @@ These ids are retired, since they no longer apply: HTTP-47, ASM-45, GAP-13, GAP-
 - **TRY-3** A version whose copies answer, write or send something else, crash, hang or are slow is dropped before any client has met it. (docs/trying-releases.md, v0.9.0)
 - **TRY-4** All three copies of a sample start from the same data, which has the real request's own writes undone. (docs/trying-releases.md, v0.9.0)
 - **TRY-5** A version is not dropped for a field in which the old copies disagree, that only it has, or that `--expect-change` names. (docs/trying-releases.md, v0.9.0)
-- **TRY-6** No request waits for a copy, and the cut waits for copies for at most 29 s. (docs/trying-releases.md, v0.9.0)
+- **TRY-6** No request waits for a copy, and the cut waits for copies for at most 85 s, where v0.9.0 waited 29. (docs/trying-releases.md, v0.9.0)
 - **TRY-7** A rollback, an urgent deploy, a first deploy and the first after a restore are not tried, and `deploy` lists each route that was not. (docs/trying-releases.md, v0.9.0)
 - **TRY-8** Samples stay in their node's memory. The managers get only counts, request IDs and sealed names of fields. (docs/trying-releases.md, v0.9.0)
 
