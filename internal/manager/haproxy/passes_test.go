@@ -74,26 +74,74 @@ func checkFirstRequests(t *testing.T, socketGone bool) {
 
 func TestClientsCannotCrowdOutTheirOwnSecondPass(t *testing.T) {
 	t.Parallel()
+	for _, planned := range []bool{true, false} {
+		for _, used := range []bool{true, false} {
+			t.Run(fmt.Sprintf("planned=%t,used=%t", planned, used), func(t *testing.T) { checkFullProxy(t, planned, used) })
+		}
+	}
+}
+
+// fill returns more connections than HAProxy takes, once it has taken all that it can. The first of them may have been used for a read.
+func (r running) fill(used bool) (conns []net.Conn) {
+	info := func() string { return must.Have(r.run(r.t.Context(), []string{"show info"}))(r.t) }
+	most := must.Get(strconv.Atoi(maxConn.FindStringSubmatch(info())[1]))
+	r.client.CloseIdleConnections()
+	for len(conns) < most+20 {
+		conn := r.dial()
+		if used && len(conns) < most {
+			fmt.Fprint(conn, "GET / HTTP/1.1\r\nHost: x\r\n\r\n")
+			response := must.Have(http.ReadResponse(bufio.NewReader(conn), nil))(r.t) //nolint:bodyclose // The next line does.
+			if response.Body.Close(); response.Close {
+				conn.Close()
+				conn = r.dial()
+			}
+		}
+		conns = append(conns, conn)
+	}
+	must.Eventually(r.t, "clients hold every connection", func() bool { return strings.Contains(info(), fmt.Sprintf("\nCurrConns: %d\n", most)) })
+	return conns
+}
+
+func checkFullProxy(t *testing.T, planned, used bool) {
+	t.Parallel()
 	r := start(t)
 	r.follow(&admin.Gateways{List: []admin.Gateway{machine(t, "m", 0, nil)}})
-	most := must.Get(strconv.Atoi(maxConn.FindStringSubmatch(must.Have(r.run(t.Context(), []string{"show info"}))(t))[1]))
-	var conns []net.Conn
-	for range most + 20 {
-		conns = append(conns, r.dial())
+	if !planned {
+		r.reloadByHand()
 	}
-	must.Eventually(t, "clients hold every connection", func() bool {
-		return strings.Contains(must.Have(r.run(t.Context(), []string{"show info"}))(t), fmt.Sprintf("\nCurrConns: %d\n", most))
-	})
 	var clients sync.WaitGroup
-	for _, conn := range conns {
+	for _, conn := range r.fill(used) {
 		clients.Go(func() {
 			fmt.Fprint(conn, "POST / HTTP/1.1\r\nHost: x\r\nContent-Length: 0\r\n\r\n")
-			if got := answerOn(conn); got != "200" && got != "503 refused" {
+			if got := answerOn(conn); got != "200" && (!used || got != "503 refused") {
 				t.Errorf("a client got: %s", got)
 			}
 		})
 	}
 	clients.Wait()
+}
+
+func TestARefusedPostThatFitsTheBufferIsResent(t *testing.T) {
+	t.Parallel()
+	gateway := func(name string, status int) admin.Gateway {
+		return machine(t, name, 0, func(w http.ResponseWriter, r *http.Request) {
+			if r.Method != http.MethodGet {
+				_, _ = io.Copy(io.Discard, r.Body) // The answer shows an error.
+				w.WriteHeader(status)
+			}
+		})
+	}
+	r := start(t)
+	r.follow(&admin.Gateways{List: []admin.Gateway{gateway("refuses", http.StatusServiceUnavailable), gateway("serves", http.StatusOK)}})
+	for i := range 40 {
+		conn, method := r.dial(), []string{http.MethodPost, http.MethodPatch}[i%2]
+		fmt.Fprintf(conn, "%s / HTTP/1.1\r\nHost: x\r\nContent-Length: 100000\r\n\r\nx", method)
+		r.tally("/", 1) // HAProxy has now seen the head without the rest.
+		must.Have(conn.Write(make([]byte, 100_000-1)))(t)
+		if got := answerOn(conn); got != "200" {
+			t.Fatalf("a %s got: %s", method, got)
+		}
+	}
 }
 
 func TestALargeUploadWithoutAKeyIsNotHeld(t *testing.T) {
