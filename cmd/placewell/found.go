@@ -18,8 +18,7 @@ import (
 	"github.com/placewell/placewell/internal/manager/records"
 )
 
-const forgottenRevocations = "unless a store server or node remembers what was revoked, a revoked join token will work again, " +
-	"and every other operator will need a new credential"
+const forgottenRevocations = "a credential whose revocation the new managers lack will work again, unless a store server or node remembers that it was revoked"
 
 // operateAsFounder is operate for a command that founds the managers' group, which takes the signing key.
 func operateAsFounder(cmd *cobra.Command, run func(context.Context, operator, foundingMark) error) *cobra.Command {

@@ -4,15 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/fanout"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/enrol"
-	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/manager/records"
-	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
@@ -22,7 +19,6 @@ import (
 // but the one who restored them, give nodes no orders, and let nobody join. If the store is empty or forgotten, they wait only
 // for the nodes that are running. Empty store servers must join before their shard can show that it is empty. So they may once every
 // server of the store has given its list or shown that it has none, and at any time with a token that is too new for the store to know of.
-// If nobody is left to tell them, any operator may have been revoked. So they revoke all but the restorer, who has the key to make others.
 
 // nodesTellWithin is how long the nodes that are running take to find a leader.
 const nodesTellWithin = 3 * time.Second
@@ -75,9 +71,6 @@ func (v *revoker) getInformed() {
 		if err != nil || !v.ask(topology) {
 			continue
 		}
-		if !v.hasWitness(topology) {
-			v.Credential.Revoke(v.Credential.Revocations().OperatorsBefore(v.began, *v.restorer.Load()))
-		}
 		if err = v.log(); err == nil {
 			err = v.commit(records.Restorer.Delete())
 		}
@@ -88,12 +81,6 @@ func (v *revoker) getInformed() {
 		}
 		v.changed.Ring()
 	}
-}
-
-// hasWitness reports whether a shard or a node has outlived the old managers. A node gives its list before its status, and none has joined since.
-func (v *revoker) hasWitness(topology *manage.Topology) bool {
-	return slices.ContainsFunc(topology.Shards, kv.Inspection.Answered) ||
-		slices.ContainsFunc(v.fleet.Snapshot().Nodes, func(n fleet.Node) bool { return n.Up })
 }
 
 // ask reports whether a shard that has records has told the managers its list, or nobody is left to.

@@ -51,8 +51,6 @@ type Identity struct {
 	Generation uint64
 	// Serial is set for an operator, whose certificate is never renewed.
 	Serial string
-	// Issued is the second in which an operator's certificate was made, by the date of the host that made it.
-	Issued uint64 `cbor:"-" json:"-"`
 }
 
 // PeerIdentity returns what the other end of a connection has proved.
@@ -72,7 +70,6 @@ func identityOf(cert *x509.Certificate) Identity {
 	id.Generation, _ = strconv.ParseUint(s.SerialNumber, 10, 64) // a certificate without one is of generation 0
 	if id.Role.Operator() {
 		id.Serial = cert.SerialNumber.Text(16)
-		id.Issued = uint64(max(0, cert.NotAfter.Add(-AdminLife).Unix()))
 	}
 	return id
 }

@@ -10,7 +10,6 @@ import (
 	"math"
 	"strings"
 	"sync"
-	"time"
 )
 
 // ErrRevoked marks the rejection of a certificate or a token that an operator has revoked.
@@ -69,17 +68,6 @@ func (r *Revocations) Raised(subjects ...Subject) *Revocations {
 		raised.Counts[subject] = min(r.Count(subject), math.MaxUint64-1) + 1
 	}
 	return raised
-}
-
-// The count of earlierOperators is a second. It revokes each operator's certificate from before then, unless that is spared with as high a count.
-const earlierOperators Subject = "certificate of any earlier operator"
-
-func spared(serial string) Subject { return Numbered(serial + " is spared") }
-
-// OperatorsBefore returns a list that, merged with r, revokes every operator's certificate that was made before a time, but for one.
-func (r *Revocations) OperatorsBefore(t time.Time, except string) *Revocations {
-	since := max(uint64(max(0, t.Unix())), r.Count(earlierOperators)+1)
-	return &Revocations{Counts: map[Subject]uint64{earlierOperators: since, spared(except): since}}
 }
 
 // Merge returns a list that revokes all that either does. It returns r itself if other adds nothing.
@@ -162,10 +150,6 @@ func (a *Authority) proof(subject Subject, count uint64) []byte {
 func (r *Revocations) Check(id Identity) error {
 	if id.Generation < r.Count(Named(id.Role, id.Name)) || r.Count(Numbered(id.Serial)) > 0 {
 		return fmt.Errorf("the certificate of %s %q has been %w", id.Role, id.Name, ErrRevoked)
-	}
-	if since := r.Count(earlierOperators); id.Role.Operator() && id.Issued < since && r.Count(spared(id.Serial)) < since {
-		return fmt.Errorf("the certificate of %s %q has been %w, like every operator's from before the cluster was restored; "+
-			"make another with `placewell credential %[1]s`", id.Role, id.Name, ErrRevoked)
 	}
 	return nil
 }
