@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"path"
 	"sync"
 
 	"github.com/placewell/placewell/internal/replica/hostmem"
@@ -17,23 +18,34 @@ const toldFormat = "told/1 "
 
 // lastTold is the latest commit of which this server, or an earlier one on its host, has told a client.
 type lastTold struct {
-	mu     sync.Mutex
+	mu sync.Mutex
+	// The first belongs to the server's address, since old volumes may be mounted at any path. The second belongs to its
+	// directory too, since a rehearsal in another network of this host may have the same address, and take the first.
+	copies [2]toldCopy
+}
+
+type toldCopy struct {
 	commit kv.Mark
 	cell   *hostmem.Cell[kv.Mark] // nil if none is kept
 }
+
+// seatOf stands for a directory in the name of the cell that belongs to an address.
+func seatOf(config Config) string { return path.Join("/", config.Credential.Cluster(), config.Address) }
 
 func openLastTold(config Config) *lastTold {
 	t := new(lastTold)
 	if !config.KeepMark {
 		return t
 	}
-	var err error
-	// Two clusters that use a directory in turn may give their shards the same ID.
-	if t.cell, err = hostmem.Open[kv.Mark](cmp.Or(config.Dir, "/"), toldFormat+config.Credential.Cluster()+" "+config.Address); err != nil {
-		config.Logger.Warn("this server cannot notice by itself that its disk has gone back, since it can keep no mark in the host's memory", "error", err)
-		return t
+	for i, dir := range [...]string{seatOf(config), cmp.Or(config.Dir, "/")} {
+		// Two clusters that use a directory in turn may give their shards the same ID.
+		cell, err := hostmem.Open[kv.Mark](dir, toldFormat+config.Credential.Cluster()+" "+config.Address)
+		if err != nil {
+			config.Logger.Warn("this server may not notice by itself that its disk has gone back, since it cannot keep a mark in the host's memory", "error", err)
+			continue
+		}
+		t.copies[i] = toldCopy{cell.Load(), cell}
 	}
-	t.commit = t.cell.Load()
 	return t
 }
 
@@ -44,19 +56,24 @@ func (t *lastTold) keep(commit kv.Mark) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if commit.Shard == t.commit.Shard && !commit.After(t.commit) {
-		return
-	}
-	if t.commit = commit; t.cell != nil {
-		t.cell.Store(&t.commit)
+	for i := range t.copies {
+		c := &t.copies[i]
+		if commit.Shard == c.commit.Shard && !commit.After(c.commit) {
+			continue
+		}
+		if c.commit = commit; c.cell != nil {
+			c.cell.Store(&c.commit)
+		}
 	}
 }
 
 func (t *lastTold) testimony() (told kv.Testimony) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.commit.Clock != 0 {
-		told.Add(t.commit)
+	for _, c := range t.copies {
+		if c.commit.Clock != 0 {
+			told.Add(c.commit)
+		}
 	}
 	return told
 }
@@ -64,8 +81,10 @@ func (t *lastTold) testimony() (told kv.Testimony) {
 func (t *lastTold) close() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.cell != nil {
-		_ = t.cell.Close() // The value is in place whatever this returns.
-		t.cell = nil
+	for i := range t.copies {
+		if c := &t.copies[i]; c.cell != nil {
+			_ = c.cell.Close() // The value is in place whatever this returns.
+			c.cell = nil
+		}
 	}
 }

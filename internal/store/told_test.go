@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path"
 	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
@@ -21,8 +23,18 @@ func keepMarks(t *testing.T, servers []*server) {
 	}
 	for _, s := range servers {
 		s.config.KeepMark = true
-		t.Cleanup(func() { must.Pass(t, hostmem.Forget(s.config.Dir)) })
+		t.Cleanup(func() { must.Pass(t, s.reboot()) })
 	}
+}
+
+// reboot empties the memory of a stopped server's host.
+func (s *server) reboot() error {
+	seat := path.Join("/", s.config.Credential.Cluster(), s.config.Address)
+	return errors.Join(hostmem.Forget(seat), hostmem.Forget(s.config.Dir))
+}
+
+func rebootAt(servers []*server, dir string) error {
+	return servers[slices.IndexFunc(servers, func(s *server) bool { return s.config.Dir == dir })].reboot()
 }
 
 func copyDisk(dir string) error { return os.CopyFS(dir+".old", os.DirFS(dir)) }
@@ -68,6 +80,25 @@ func TestOldDisksDoNotServeOnHostsThatRanOn(t *testing.T) {
 	}
 }
 
+func TestOldDisksDoNotServeAtAnotherPath(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	servers, seen := c.addShardOnRunningHosts(1)
+	c.confirmAndFallSilent()
+	only, latest := servers[0], servers[0].config.Dir
+	for _, dir := range []string{latest + ".old", latest} {
+		only.stop()
+		only.config.Dir = dir
+		only.start()
+		c.remind(seen, only)
+		must.Pass(t, c.readConfirmed())
+		if stopped := c.stopped(0); stopped != (dir != latest) {
+			t.Fatalf("in %s, stopped is %t", dir, stopped)
+		}
+	}
+	must.Pass(t, hostmem.Forget(latest+".old"))
+}
+
 // Chance decides who leads on equal disks, so each server takes a turn as the only one whose host has not rebooted.
 func TestOneHostThatToldOfACommitStopsOldDisks(t *testing.T) {
 	t.Parallel()
@@ -85,7 +116,7 @@ func TestOneHostThatToldOfACommitStopsOldDisks(t *testing.T) {
 				if dir == witness.config.Dir {
 					return swapDisk(dir)
 				}
-				return errors.Join(swapDisk(dir), hostmem.Forget(dir))
+				return errors.Join(swapDisk(dir), rebootAt(servers, dir))
 			})
 			c.remind(seen, servers...)
 			must.Pass(t, c.readConfirmed())
@@ -150,7 +181,7 @@ func TestOldDisksOnRebootedHostsWhoseWitnessesHaveDied(t *testing.T) {
 	c := newCluster(t)
 	servers, seen := c.addShardOnRunningHosts(3)
 	c.confirmAndFallSilent()
-	restartTogether(servers, func(dir string) error { return errors.Join(swapDisk(dir), hostmem.Forget(dir)) })
+	restartTogether(servers, func(dir string) error { return errors.Join(swapDisk(dir), rebootAt(servers, dir)) })
 	c.remind(seen, servers...)
 	knownbug.Expect(t, "old-disks-with-no-witness", c.readConfirmed())
 }
