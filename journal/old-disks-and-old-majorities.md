@@ -27,6 +27,10 @@ Two things were not obvious.
   A server that is silent costs up to 2 s there, beside the wait for machines. A leader that restarts beside a follower that ran on does not wait.
 - **The managers may have gone back as well,** and would number their next generation below the witness's, which would stop the shard again. A stop now raises the shard's floor to that generation.
 
+**The commit is kept twice.** At first it was named by the directory, and [old volumes at another path served](bugs/old-volumes-at-another-path-serve.md). One copy is now named by the cluster and the address alone, which no two servers of a network share.
+A rehearsal in another network of the same host can have both, and takes that copy if it starts while the real server is down. Its shards have other IDs, so it stops nothing, and the real server still has the copy that is named by its directory.
+A clone of the disks that is run so has the same IDs, and cannot be told from old volumes. If it is resumed, it can stop the real shard at that server's next start. Servers that get old volumes and new addresses together find neither copy.
+
 **Marks in lease renewals were not built.** They were proposed for managers that are cut off from a shard, and the leader has since come to ask the machines each second about such a shard. A renewal reaches the same leader
 no sooner, and frozen managers take none, so it would not have changed the case above.
 
@@ -48,6 +52,10 @@ The orders now give each shard's least generation, and a client uses no server t
 The last part puts the fence up before the generation begins, so it does not race the cut. It holds no new state, and a server of v0.9.0, which does not say its generation, passes.
 A node that reaches only the old majority now fails its requests, which is the price of a right answer. Writes that the old majority confirms before a node has those orders are part of the loss that the operator accepted.
 A build of v0.9.0 ignores the field, so only its gateway is fenced.
+
+A leader that the managers reached only through its followers [had no fence at first](bugs/borrowed-reminder-skips-fence.md). Now the call that begins a generation carries the numbers, and a leader whose numbers are 2 s old asks its followers for theirs, which also brings it a withdrawal.
+A later leader may have missed that call, so it moves no slot until it has numbers from after it met the generation. That delays its first move by a reminder or two, or until the managers have a leader.
+To let only a shard that is being added learn a generation from its givers was rejected, since an interrupted command leaves healthy takers behind, and their moves would wait for an operator.
 
 For the managers, and a shard that is cut off together with a majority of them, [the three histories](lost-majority-that-runs.md) stand. `TestARecoveryBesideAMajorityThatIsOnlyCutOff` is the expected failure.
 

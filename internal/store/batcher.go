@@ -306,6 +306,7 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 		return left, false
 	}
 	giving, mark, hasShard := batch.Giving(), batch.Mark(), batch.Settings().Map != nil
+	s.borrowRequirements(s.working, batch.Settings())
 	forClients := batch.MarkForClients()
 	s.history.committing.Lock()
 	defer s.history.committing.Unlock()

@@ -49,6 +49,8 @@ type cluster struct {
 	logFrozen atomic.Bool
 	// generations counts those that the test has begun.
 	generations atomic.Uint64
+	// required is the Generations of the reminders.
+	required atomic.Pointer[kv.Generations]
 	// detours gives the address at which clients that are made from now on reach a server, in place of its own.
 	detours map[string]string
 }

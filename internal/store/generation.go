@@ -46,6 +46,7 @@ func (s *server) viewRecords(ctx context.Context, requests []*kv.Request, read f
 
 // beginGeneration serves kv.OpBegin, which is the only change that a stopped shard takes.
 func (s *server) beginGeneration(ctx context.Context, next kv.Generation) (serves bool, err error) {
+	s.requireBefore(next)
 	var rejected error
 	j := &job{ctx: ctx, whileStopped: true, done: make(chan struct{})}
 	j.change = func(b *shard.Batch) { serves, rejected = b.Begin(next) }

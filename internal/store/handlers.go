@@ -40,7 +40,7 @@ func (s *server) register(server *rpc.Server) {
 	manage.OpBegin.Handle(all, s.beginGeneration)
 	manage.OpLastCommit.Handle(all, s.history.lastCommit)
 	manage.OpRemind.Handle(all, func(ctx context.Context, reminder manage.Reminder) (manage.Standing, error) {
-		s.peers.SetGenerations(reminder.Generations)
+		s.requireAsReminded(reminder)
 		return s.history.remind(ctx, reminder)
 	})
 	manage.OpRecall.Handle(all, s.history.recall)

@@ -74,6 +74,9 @@ func (m *mover) run(ctx context.Context) error {
 	if move != m.move {
 		m.move, m.taker, m.heard = move, shards.Owner(move.Span.From), time.Now()
 	}
+	if m.required.predate(move.Generation) {
+		return errOvertaken // Its opening would put a majority that was given up in the generation.
+	}
 	m.peers.SetMap(shards)
 	if !granted {
 		if err := m.handOver(ctx); err != nil {

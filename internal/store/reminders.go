@@ -147,6 +147,17 @@ func (h *history) recall(_ context.Context, appeal kv.Appeal) (manage.Reminder, 
 // seen serves kv.OpSeen.
 func (h *history) seen(context.Context, struct{}) (kv.Mark, error) { return h.evidence().Logged, nil }
 
+// recallAt returns the reminder of one of the shard's servers, with a Since by this one's stopwatch, and applies its Generations.
+func (s *server) recallAt(ctx context.Context, address string, id kv.ShardID, appeal kv.Appeal) (manage.Reminder, error) {
+	asked := kv.Stopwatch()
+	theirs, err := s.peers.RecallFor(ctx, address, appeal)
+	theirs.Since = asked - min(asked, uint64(theirs.Age/9*11)) // The other's clock may be slow.
+	if err == nil && theirs.Seen.Shard == id {
+		s.requireAsReminded(theirs)
+	}
+	return theirs, err
+}
+
 // borrowReminder asks the shard's other servers for theirs, and for the verdict on a doubt, in case the leading manager cannot reach this one.
 // A doubt also needs what they have told their clients.
 func (s *server) borrowReminder(ctx context.Context, of kv.Settings, appeal kv.Appeal) {
@@ -161,15 +172,13 @@ func (s *server) borrowReminder(ctx context.Context, of kv.Settings, appeal kv.A
 		ctx, cancel := context.WithTimeout(ctx, stallAfter)
 		defer cancel()
 		fanout.All(of.Map.Shards[of.Index], func(address string) (taken bool, _ error) {
-			asked := kv.Stopwatch()
-			theirs, err := s.peers.RecallFor(ctx, address, appeal)
+			theirs, err := s.recallAt(ctx, address, of.ID(), appeal)
 			s.history.hearing.take(theirs.Told)
 			if v := theirs.Verdict; v != nil && v.Doubt == appeal.Doubt {
 				if s.history.accept(v); len(v.Commits) == 0 {
 					s.history.doubts.serversHeard(appeal.Doubt) // It is the word of a follower that knows of no ballot.
 				}
 			}
-			theirs.Since = asked - min(asked, uint64(theirs.Age/9*11)) // The other's clock may be slow.
 			return err == nil && !reminded && theirs.Seen.Shard == of.ID() && theirs.Since >= least && r.latest.CompareAndSwap(own, &theirs), err
 		})
 		s.history.doubts.serversHeard(appeal.Doubt)

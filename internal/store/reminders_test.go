@@ -26,6 +26,7 @@ func (c *cluster) remind(seen kv.Mark, servers ...*server) {
 		address, reminder := s.config.Address, manage.Reminder{Seen: seen, Lasting: true, Recent: !c.managersRestored}
 		send := func() bool {
 			reminder.Fence = *cmp.Or(c.fence.Load(), new(kv.Mark))
+			reminder.Generations = *cmp.Or(c.required.Load(), new(kv.Generations))
 			standing, err := c.manager.Remind(ctx, address, reminder)
 			if standing.Fenced && standing.After(reminder.Fence) && !c.logFrozen.Load() {
 				c.fence.Store(&standing.Mark)

@@ -88,6 +88,7 @@ type server struct {
 	forwarder     forwarder
 	giving        chan struct{} // wakes the mover
 	history       history
+	required      requirements
 	counting      atomic.Pointer[slotCount]
 	backups       backups
 	wallClock     wallClock

@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -42,4 +43,51 @@ func TestAClientUsesNoServerThatAGenerationHasSuperseded(t *testing.T) {
 	// The managers may withdraw what they required of a shard that had stopped, if its later disks return.
 	connected.SetGenerations(nil)
 	must.Eventually(t, "the client uses the server again", func() bool { return confirms(t, connected, kv.RetryTimeout) })
+}
+
+// The taker stands for a majority that was given up, since it has missed the generation. An opening would put it in that.
+func TestAShardGivesNoSlotsToASupersededServer(t *testing.T) {
+	t.Parallel()
+	for name, way := range map[string]struct{ leaderReminded, followersReminded bool }{
+		"told in its reminder":       {true, true},
+		"told through its followers": {false, true},
+		"told with the generation":   {false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t)
+			givers := c.addRemindedShard(3, "")
+			c.addShard(1, "")
+			leader := c.serving(givers)
+			for _, s := range givers {
+				if s == leader && !way.leaderReminded || !way.followersReminded {
+					s.stopReminders()
+				}
+			}
+			least, next := kv.Generations{c.shards.ID(1): 1}, kv.Generation{Number: 1, Map: c.shards}
+			c.required.Store(&least)
+			if !way.followersReminded {
+				next.Least = least
+			}
+			must.Pass(t, c.manager.Begin(t.Context(), next, []int{0}, func(int) bool { return true }))
+
+			from := c.shards.Spans(0)[0].From
+			moving := must.Have(c.shards.Move(kv.Span{From: from, To: from + 1}, 1))(t)
+			brief, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+			defer cancel()
+			if c.manager.Install(brief, moving) == nil || c.manager.Inspect(t.Context(), c.shards.Shards[1]).Settings.Generation != 0 {
+				t.Fatal("the superseded server has been sent slots")
+			}
+
+			c.required.Store(nil)
+			if !way.followersReminded {
+				c.remind(kv.Mark{}, slices.DeleteFunc(givers, func(s *server) bool { return s == leader })...)
+			}
+			must.Eventually(t, "the slots move once the requirement is withdrawn", func() bool {
+				ctx, cancel := context.WithTimeout(t.Context(), kv.RetryTimeout)
+				defer cancel()
+				return c.manager.Install(ctx, moving) == nil
+			})
+		})
+	}
 }

@@ -91,7 +91,7 @@ func (k *Keeper) beginGeneration(ctx context.Context, topology *manage.Topology,
 	for _, i := range shards {
 		k.progress.refresh(topology.Map.ID(i)) // The generation starts from whatever rows the shard has now.
 	}
-	next = kv.Generation{Number: number, Began: kv.InstantOf(time.Now()), Map: topology.Map}
+	next = kv.Generation{Number: number, Began: kv.InstantOf(time.Now()), Map: topology.Map, Least: k.Generations()}
 	if err := k.client.Begin(ctx, next, shards, mayResume); err != nil {
 		return next, err
 	}

@@ -45,4 +45,6 @@ type Generation struct {
 	Map *Map
 	// Resume lets a shard that has stopped serve again.
 	Resume bool
+	// Least is what the shard must require of the others before it calls them in this generation.
+	Least Generations `cbor:",omitempty"`
 }
