@@ -33,6 +33,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [check-second-pass](check-second-pass.md) | A check of the fixes of the proxy and of tasks |
 | [check-old-majorities](check-old-majorities.md) | A check of the fixes of old disks and old majorities |
 | [check-three-tests](check-three-tests.md) | A check of three tests that changed |
+| [check-second-bootstrap](check-second-bootstrap.md) | A check of the second bootstrap, the revocations of a restore, and later fixes of copies |
 | **The whole** | |
 | [short-manual](short-manual.md) | How the manual lost a third of its words while it gained seven features' pages |
 | [details](details) | Rare cases, exact thresholds and single runs that the manual no longer lists |
