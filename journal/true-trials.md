@@ -29,6 +29,15 @@ A good release that splits one write into two is still held up, until `write:TAB
 A wrong one still passes, with a remark, if its fault lies behind a listing of a table that it writes, the bounds of a counter that it changes, or a `Get` of its own write to a key that its request did not leave.
 A copy that hangs after it was denied its own write is not counted, since it may be waiting for that write.
 
+That rule at first dropped a release that only added a field, in a handler with a `Put` and then an `Update`. The old copies wrote the real record's bytes and went on, and the new one was stopped. The wrong guess was that a stop of one copy alone showed a call that the others had not made.
+
+| Option | Why, or why not |
+| --- | --- |
+| Note each `Update` of a copy's own write, even where it is told that | The store knows an own write only by its bytes, so it misses a `Put` of what the record held already. Any such `Update` in the old version would also excuse a third write |
+| **Count the program's writing calls for each record, and report only more of them** | Chosen. It costs a copy one more round trip to its node for each write, which was not measured |
+
+An `Update` is now given the present value, as a `Get` is, and stops the copy only if it changes that. A release that writes a wrong value with the same calls, and reads it back, passes as not tried.
+
 ## What a write replaced
 
 The undo used to begin with "absent", and was corrected if the request happened to learn better. Now a write is a gap until the store confirms it.

@@ -45,19 +45,40 @@ func TestASecondChangeDiffersAndAReadOfTheFirstDoesNot(t *testing.T) {
 		found.Cents += price
 		return errors.Join(err, receipts.Put(ctx, "r", found))
 	}
+	// A release that stores another field writes other bytes than the real request did.
+	put := func(o order) step { return func(ctx context.Context) error { return receipts.Put(ctx, "r", o) } }
+	bare, filled, look := put(order{Cents: price}), put(order{Cents: price, Customer: "ada"}), charging(0, false)
+	getAndName := func(name string) step {
+		return func(ctx context.Context) error {
+			_, _, err := receipts.Get(ctx, "r")
+			return errors.Join(err, put(order{Cents: price, Customer: name})(ctx))
+		}
+	}
+	fill := func(ctx context.Context) error {
+		_, err := receipts.Update(ctx, "r", func(o *order, _ bool) error { o.Customer = "ada"; return nil })
+		return err
+	}
+	const both = "it reads what it has written"
 	list := func(ctx context.Context) error { _, _, err := receipts.Scan(state.Outside(ctx), "", 1); return err }
 	for name, c := range map[string]struct {
 		old, next []step
 		differs   string
 		stopped   scratch.Cause
 	}{
-		"a second update":                   {[]step{plain}, []step{plain, plain}, "write:receipts.Cents", ""},
-		"a second update of a varied value": {[]step{stamped}, []step{stamped, stamped}, twice, ""},
-		"a get and a put of a varied value": {[]step{stamped}, []step{stamped, getAndPut}, twice, ""},
-		"a read":                            {[]step{plain}, []step{plain, get}, "", ""},
-		"a read of a varied value":          {[]step{stamped}, []step{stamped, get}, "", unread},
-		"a listing":                         {[]step{plain}, []step{plain, list}, "", "it lists a table to which it writes, which the old version does not"},
-		"two updates in both":               {[]step{half, half}, []step{half, half}, "", "it reads what it has written"},
+		"a second update":                              {[]step{plain}, []step{plain, plain}, "write:receipts.Cents", ""},
+		"a second update of a varied value":            {[]step{stamped}, []step{stamped, stamped}, twice, ""},
+		"a get and a put of a varied value":            {[]step{stamped}, []step{stamped, getAndPut}, twice, ""},
+		"a read":                                       {[]step{plain}, []step{plain, get}, "", ""},
+		"a read of a varied value":                     {[]step{stamped}, []step{stamped, get}, "", unread},
+		"a listing":                                    {[]step{plain}, []step{plain, list}, "", "it lists a table to which it writes, which the old version does not"},
+		"an idle update in both":                       {[]step{bare, look}, []step{filled, look}, "", both},
+		"an update in both that fills a field":         {[]step{bare, look}, []step{filled, fill}, "", both},
+		"a read in both":                               {[]step{bare, get}, []step{filled, get}, "", both},
+		"a get and a put in both":                      {[]step{bare, getAndName("")}, []step{filled, getAndName("bob")}, "", both},
+		"a new idle update of a varied value":          {[]step{stamped}, []step{stamped, look}, "", unread},
+		"a second change after a read in both":         {[]step{bare, get}, []step{filled, get, plain}, twice, ""},
+		"a second change after an idle update in both": {[]step{bare, look}, []step{filled, look, plain}, twice, ""},
+		"two updates in both":                          {[]step{half, half}, []step{half, half}, "", "it reads what it has written"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inAndOutOfTransactions(t, func(t *testing.T, within func(context.Context, step) error) {
@@ -79,6 +100,10 @@ func TestASecondChangeDiffersAndAReadOfTheFirstDoesNot(t *testing.T) {
 				}
 				if c.differs != twice {
 					return
+				}
+				unread := scratch.Cause(unread)
+				if len(c.old) > 1 {
+					unread = both
 				}
 				if round.Partly() != unread {
 					t.Errorf("it is counted as tried, but for %q", round.Partly())

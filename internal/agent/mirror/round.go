@@ -43,9 +43,6 @@ var tooLong = scratch.Cause(fmt.Sprintf("it takes over %v", longestRequest))
 // Such copies have taken another path than the request did, and so say nothing of that.
 const unlikeRequest scratch.Cause = "the old version's copies do not end as the request did"
 
-// inNewOnly follows a cause that did not stop the first copy.
-const inNewOnly = ", which the old version does not"
-
 // A Copier runs copies, as a gateway.Gateway does.
 type Copier interface {
 	Copy(ctx context.Context, sample gateway.Sample, version control.Version, id string, host scratch.Host) (relay.Answer, error)
@@ -100,8 +97,9 @@ type result struct {
 	took       time.Duration
 	// asRequest is set if it had the real request's status, and wrote where that did.
 	asRequest bool
-	// twice names a field for each table with a record that it has changed again, where it could not be told its first write.
-	twice []string
+	// twice has the records that it has changed again, where it could not be told its first write.
+	twice []kv.Key
+	store *scratch.Store
 }
 
 func (r *result) isUnanswered() bool { return r.status == statusLost || r.status == statusHung }
@@ -131,7 +129,7 @@ func (t *Trial) Run(ctx context.Context, sample gateway.Sample) (Round, scratch.
 		case len(results[i].twice) > 0:
 			cause = stopped
 		case i == 1 && cause == "" && stopped.IsOwnWrite():
-			return Round{}, stopped + inNewOnly
+			return Round{}, inNew(stopped, results[0])
 		case stopped != "":
 			return Round{}, stopped
 		case cause != "" && results[i].isUnanswered():
@@ -157,35 +155,6 @@ func (t *Trial) Run(ctx context.Context, sample gateway.Sample) (Round, scratch.
 	return round, ""
 }
 
-// compareTwice is for a round in which some copy has changed a record twice, and cannot be compared in anything else.
-// That a copy reads its own write says nothing, since a good release may. A second change that the old version does not make is a difference.
-func (t *Trial) compareTwice(results [3]result, cause scratch.Cause) (Round, scratch.Cause) {
-	unexpected := func(i int) []string { return slices.DeleteFunc(results[i].twice, t.expects) }
-	first, second, third := len(results[0].twice) > 0, len(results[1].twice) > 0, len(results[2].twice) > 0
-	switch {
-	case first && !second && !third:
-		return Round{noise: unexpected(0)}, cause
-	case !first && !second:
-		return Round{noise: unexpected(2)}, cause
-	case first || third:
-		return Round{}, cause
-	case !results[0].asRequest || !results[2].asRequest:
-		return Round{}, unlikeRequest
-	}
-	if differed := unexpected(1); len(differed) > 0 {
-		return Round{id: results[1].id, differed: differed, partly: cause + inNewOnly}, ""
-	}
-	return Round{}, cause + inNewOnly
-}
-
-func twiceFields(keys []kv.Key) (names []string) {
-	for _, key := range keys {
-		names = append(names, nameOf(key)+control.Within+".(twice)")
-	}
-	slices.Sort(names)
-	return slices.Compact(names)
-}
-
 // Once runs a single copy on the second target, and returns why it was stopped, or "".
 func (t *Trial) Once(ctx context.Context, sample gateway.Sample) scratch.Cause {
 	_, stopped := t.run(ctx, 1, sample, t.snapshot(sample), 2*sample.Took+graceTime)
@@ -197,7 +166,8 @@ func (t *Trial) snapshot(sample gateway.Sample) *scratch.Snapshot {
 }
 
 func (t *Trial) run(ctx context.Context, target int, sample gateway.Sample, from *scratch.Snapshot, due time.Duration) (result, scratch.Cause) {
-	r, store, began := result{id: fmt.Sprintf("%s%016x", IDPrefix, rand.Uint64())}, from.NewStore(t.Barred), time.Now()
+	store := from.NewStore(t.Barred)
+	r, began := result{id: fmt.Sprintf("%s%016x", IDPrefix, rand.Uint64()), store: store}, time.Now()
 	running := ctx
 	if target != 1 {
 		var cancel context.CancelFunc
@@ -217,7 +187,7 @@ func (t *Trial) run(ctx context.Context, target int, sample gateway.Sample, from
 	astray := store.Astray()
 	switch stopped := store.Stopped(); {
 	case stopped != "" && stopped != scratch.Lost:
-		r.twice = twiceFields(store.Rewritten(nil))
+		r.twice = store.Rewritten(nil)
 		return r, stopped
 	case astray.IsOwnWrite() && (err != nil || stopped != ""): // It may have been waiting to see that write.
 		return r, astray
@@ -240,6 +210,6 @@ func (t *Trial) run(ctx context.Context, target int, sample gateway.Sample, from
 	if r.changes, err = store.Changes(ctx); err != nil {
 		return r, scratch.Fault
 	}
-	r.twice = twiceFields(store.Rewritten(r.changes))
+	r.twice = store.Rewritten(r.changes)
 	return r, astray
 }

@@ -61,10 +61,22 @@ func (o *operation) deleteNoting(ctx context.Context, d *Declaration, key string
 	return done(o.apply(ctx, d, key, putting, change))
 }
 
-// vet comes before a write tells the program what a record holds. It stops a copy of a request that may not be told that.
+// enterWrite is enter for a call that may write one record. A copy of a request counts those.
+func enterWrite(ctx context.Context, d *Declaration, key string) (operation, error) {
+	o, err := enter(ctx, d, key, true)
+	if err != nil {
+		return o, err
+	}
+	if store, ok := o.config.Store.(*scratch.Client); ok {
+		store.NoteWrite(ctx, d.key(key))
+	}
+	return o, nil
+}
+
+// vet comes after a write that tells the program whether there was a record. It stops a copy of a request that may not be told that.
 func (s *Session) vet(ctx context.Context, key kv.Key, value []byte, inserting bool) (err error) {
 	if store, ok := s.config.Store.(*scratch.Client); ok {
-		use := scratch.Updating
+		use := scratch.Changing
 		if inserting {
 			use = scratch.Inserting
 		}
@@ -73,7 +85,29 @@ func (s *Session) vet(ctx context.Context, key kv.Key, value []byte, inserting b
 	return err
 }
 
-// vetRead is the same for a read. It returns what the program may be given.
+// vetUpdate runs the edit of an Update on old. In a copy that may not be told old, it runs on the present value, and stops the copy if it changes that.
+func (s *Session) vetUpdate(ctx context.Context, d *Declaration, key string, old []byte, change edit) ([]byte, error) {
+	store, ok := s.config.Store.(*scratch.Client)
+	if !ok {
+		return change(old)
+	}
+	given, err := store.Vet(ctx, d.key(key), old, scratch.Updating)
+	if err != nil {
+		return nil, err
+	}
+	next, err := change(given)
+	if err != nil || bytes.Equal(given, old) {
+		return next, err
+	}
+	// This version may encode the same value otherwise than the one that wrote it.
+	same, err := d.edit(given, s.use(d), false, func(any) error { return nil })
+	if err == nil && !bytes.Equal(next, given) && !bytes.Equal(next, same) {
+		_, err = store.Vet(ctx, d.key(key), old, scratch.Changing)
+	}
+	return old, err
+}
+
+// vetRead returns what a read may give the program.
 func (s *Session) vetRead(ctx context.Context, key kv.Key, record kv.Record) (kv.Record, error) {
 	store, ok := s.config.Store.(*scratch.Client)
 	if !ok {

@@ -73,7 +73,7 @@ func decode[T any](d *Declaration, record []byte, use schema.Use) (value T, err 
 // Put sets the value of key. It is an update, since it must keep the fields that T lacks.
 func Put[T any](ctx context.Context, d *Declaration, key string, value T) error {
 	noteUse(ctx, d, true)
-	s, err := enter(ctx, d, key, true)
+	s, err := enterWrite(ctx, d, key)
 	defer s.end()
 	if err == nil {
 		err = s.checkRoom(d, s.txn != nil) // In a transaction, Put returns before it has seen the record.
@@ -94,7 +94,7 @@ func Put[T any](ctx context.Context, d *Declaration, key string, value T) error 
 // Insert sets the value of a key that has none.
 func Insert[T any](ctx context.Context, d *Declaration, key string, value T) error {
 	noteUse(ctx, d, true)
-	s, err := enter(ctx, d, key, true)
+	s, err := enterWrite(ctx, d, key)
 	defer s.end()
 	if err != nil {
 		return txn.FailWrite(ctx, d.fail(ctx, key, err))
@@ -111,7 +111,7 @@ func Insert[T any](ctx context.Context, d *Declaration, key string, value T) err
 
 // Delete removes the record of key, if there is one.
 func Delete(ctx context.Context, d *Declaration, key string) error {
-	s, err := enter(ctx, d, key, true)
+	s, err := enterWrite(ctx, d, key)
 	defer s.end()
 	switch {
 	case err != nil:
@@ -133,7 +133,7 @@ func Delete(ctx context.Context, d *Declaration, key string) error {
 // error from change is returned as it is.
 func Update[T any](ctx context.Context, d *Declaration, key string, change func(*T, bool) error) (T, error) {
 	noteUse(ctx, d, true)
-	s, err := enter(ctx, d, key, true)
+	s, err := enterWrite(ctx, d, key)
 	defer s.end()
 	if err != nil {
 		var zero T
@@ -167,13 +167,7 @@ func modify[T any](ctx context.Context, s operation, d *Declaration, key string,
 		err   error
 	}
 	session := s.Session
-	apply := func(old []byte) ([]byte, error) {
-		last.old, last.err = old, nil
-		if !how.whole && old != nil { // Absence may be only a guess.
-			if err := session.vet(ctx, d.key(key), old, false); err != nil {
-				return nil, err
-			}
-		}
+	run := func(old []byte) ([]byte, error) {
 		next, err := d.edit(old, session.use(d), how.whole, func(value any) error {
 			last.value = value.(*T)
 			last.err = change(last.value, old != nil)
@@ -187,6 +181,12 @@ func modify[T any](ctx context.Context, s operation, d *Declaration, key string,
 			return nil, nil
 		}
 		return old, nil
+	}
+	apply := func(old []byte) ([]byte, error) {
+		if last.old, last.err = old, nil; how.whole || old == nil { // Absence may be only a guess.
+			return run(old)
+		}
+		return session.vetUpdate(ctx, d, key, old, run)
 	}
 	apply, done := noting(beginUndo(ctx, d.key(key)), how.always, apply)
 	err = done(s.apply(ctx, d, key, how, apply))

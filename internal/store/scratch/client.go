@@ -127,6 +127,11 @@ func (c *Client) Vet(ctx context.Context, key kv.Key, value []byte, use Use) ([]
 	return value, nil
 }
 
+// NoteWrite implements Host.
+func (c *Client) NoteWrite(ctx context.Context, key kv.Key) {
+	_, _ = c.ask(ctx, opNote, key.Append(nil)) // If it fails, the copy or the write's context has ended.
+}
+
 // Barred implements Host.
 func (c *Client) Barred() []string { return c.barred }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"maps"
 	"time"
 
 	"github.com/placewell/placewell/internal/store/kv"
@@ -26,10 +27,11 @@ func (c Cause) IsOwnWrite() bool { return c == readsOwnWrite || c == readsCounte
 // A Use says why the program is to be told what a record holds.
 type Use byte
 
-// Only what Reading gives can be replaced.
+// Only what Reading and Updating give can be replaced. An Update whose function has changed such a value asks again, with Changing.
 const (
 	Reading Use = iota
 	Updating
+	Changing
 	Inserting
 )
 
@@ -63,6 +65,7 @@ func (s *Store) Vet(ctx context.Context, key kv.Key, value []byte, use Use) ([]b
 	}
 	s.mu.Lock()
 	first := s.seeds[key]
+	s.reread = s.reread || s.calls[key] > 1 || s.calls[key] == 1 && use == Reading
 	s.mu.Unlock()
 	own := !bytes.Equal(value, first.value)
 	if !own && first.isFresh() {
@@ -87,16 +90,18 @@ func (s *Store) replace(key kv.Key, value, now []byte, own bool, use Use) error 
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	_, byRequest := s.from.undone.records[key]
+	replaceable := use == Reading || use == Updating
+	alike := byRequest && value != nil && now != nil // Only what its request has left is much like its own write.
 	switch {
 	case !own && use != Reading:
 		return tooOld
 	case !own:
 		s.astray = cmp.Or(s.astray, tooOld)
 		return nil
-	case use == Updating && s.stopped == "":
-		s.updated = &key
-		return readsOwnWrite
-	case use != Reading || !byRequest || value == nil || now == nil: // Only what its request has left is much like its own write.
+	case !replaceable || !alike:
+		if (use == Updating || use == Changing) && s.stopped == "" {
+			s.updated = &key
+		}
 		return readsOwnWrite
 	}
 	if s.astray = readsOwnWrite; s.readBack[key] == nil {
@@ -110,6 +115,29 @@ func (s *Store) Astray() Cause {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.astray
+}
+
+// NoteWrite implements Host.
+func (s *Store) NoteWrite(_ context.Context, key kv.Key) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.stopped == "" {
+		s.calls[key]++
+	}
+}
+
+// WriteCalls counts the calls that may have written each record, until the copy was stopped. Unlike Rewritten, it does not depend on their bytes.
+func (s *Store) WriteCalls() map[kv.Key]int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return maps.Clone(s.calls)
+}
+
+// HasAlso reports whether the copy has made the kind of read for which another was stopped, and may have been lucky in its bytes.
+func (s *Store) HasAlso(cause Cause) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return cause == readsOwnWrite && s.reread
 }
 
 // Rewritten returns the records that the copy has written, then read without being told its own write, and then gone on to change.

@@ -26,6 +26,7 @@ const (
 	opList         // a kv.Listing, answered by a kv.Page
 	opStop         // a Cause
 	opVet          // a key, a Use and a value, answered by nothing, or by a 1 and the value that replaces it
+	opNote         // a key that the program is about to write
 )
 
 // The kinds of answer.
@@ -47,6 +48,8 @@ type Host interface {
 	// Vet is asked before the program is told what a record holds, where nil is no record. If that was not committed
 	// within MaxAge, it stops the copy, or returns a value that was. Otherwise it returns the same value.
 	Vet(ctx context.Context, key kv.Key, value []byte, use Use) ([]byte, error)
+	// NoteWrite is told of each call by which the program may write a record, before it is made. Do misses some, such as one that changes nothing.
+	NoteWrite(ctx context.Context, key kv.Key)
 	// Barred names the modules in which the copy may not run, whatever its own version declares.
 	Barred() []string
 }
@@ -107,6 +110,14 @@ func answer(ctx context.Context, host Host, m message) ([]byte, error) {
 		return page.Append(nil), err
 	case opStop:
 		host.Stop(ctx, cmp.Or(Cause(m.body), Fault))
+		return nil, nil
+	case opNote:
+		in := field.Read(m.body)
+		key := kv.ReadKey(&in)
+		if err := in.End(); err != nil {
+			return nil, err
+		}
+		host.NoteWrite(ctx, key)
 		return nil, nil
 	case opVet:
 		in := field.Read(m.body)

@@ -42,6 +42,9 @@ type Store struct {
 	changed map[kv.Key]bool
 	// seeds has the records that rows began with.
 	seeds map[kv.Key]dated[[]byte]
+	// calls counts the program's calls that may write each record, and reread is set once it has asked for a record after one.
+	calls  map[kv.Key]int
+	reread bool
 	// readBack has the first of the copy's own writes that it has asked for in vain, and updated is the one at whose Update it was stopped.
 	readBack        map[kv.Key][]byte
 	updated         *kv.Key
@@ -54,7 +57,7 @@ func (s *Snapshot) NewStore(barred []string) *Store {
 	rows.KeepsCommands = true // The sends and cancellations for a key are then one Change.
 	return &Store{
 		from: s, rows: rows, barred: barred, used: map[kv.Key]func() error{}, written: map[string]bool{}, changed: map[kv.Key]bool{},
-		seeds: map[kv.Key]dated[[]byte]{}, readBack: map[kv.Key][]byte{},
+		seeds: map[kv.Key]dated[[]byte]{}, calls: map[kv.Key]int{}, readBack: map[kv.Key][]byte{},
 	}
 }
 
