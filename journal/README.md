@@ -34,6 +34,8 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [check-old-majorities](check-old-majorities.md) | A check of the fixes of old disks and old majorities |
 | [check-three-tests](check-three-tests.md) | A check of three tests that changed |
 | [check-second-bootstrap](check-second-bootstrap.md) | A check of the second bootstrap, the revocations of a restore, and later fixes of copies |
+| [check-second-fixes](check-second-fixes.md) | A check of the fixes that the earlier checks led to |
+| [cases-for-v0.10](cases-for-v0.10.md) | Which outside cases are still wrong, and which a rule has outdated |
 | **The whole** | |
 | [short-manual](short-manual.md) | How the manual lost a third of its words while it gained seven features' pages |
 | [details](details) | Rare cases, exact thresholds and single runs that the manual no longer lists |

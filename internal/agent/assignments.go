@@ -18,7 +18,7 @@ const (
 	checkTimeout       = time.Minute
 	checkPatience      = 30 * time.Second
 	maxAssignmentPause = 200 * time.Millisecond
-	// checkKey is the metadata that marks the work of a check.
+	// checkKey is the metadata that marks the work of a check, with the name of its module.
 	checkKey = "\x00placewell-check"
 )
 
@@ -111,7 +111,7 @@ func (a *Agent) runChecks(ctx context.Context, modules []int) (again bool, _ err
 			bounded, cancel := context.WithTimeout(ctx, checkTimeout)
 			edge := a.graph.Route(control.NoRoute).HandlerEntry(module)
 			end, err := a.admit(bounded, a.versionState.Load(), edge, 0, "it", func(f *frame, replica *host.Replica) error {
-				f.scope.metadata = &metadata{values: map[string]string{checkKey: "1"}}
+				f.scope.metadata = &metadata{values: map[string]string{checkKey: a.moduleName(module)}}
 				return check(f, replica.Value)
 			})
 			late := bounded.Err() != nil

@@ -43,14 +43,14 @@ func newTableUsers(tables []string, modules int) tableUsers {
 }
 
 // noteTableUse is the session's table.Config.Used. A module that only reads may lack what the table's code needs, and never
-// look at what that gives it. So a read counts only in a check, which is how a program says that the module has it.
+// look at what that gives it. So a read counts only in its own check, which is how a program says that the module has it.
 func (a *Agent) noteTableUse(ctx context.Context, name string, writes bool) {
 	f, uses := frameOf(ctx), a.tableUsers[name]
 	if f == nil || uses == nil {
 		return
 	}
 	seen := &uses[f.at.Node.Module].of(writes).seen
-	if !seen.Load() && f.scope.parent.Value(noModuleKey{}) == nil && (writes || Metadata(ctx, checkKey) != "") && !seen.Swap(true) {
+	if !seen.Load() && f.scope.parent.Value(noModuleKey{}) == nil && (writes || Metadata(ctx, checkKey) == a.moduleName(f.at.Node.Module)) && !seen.Swap(true) {
 		a.config.Changed()
 	}
 }

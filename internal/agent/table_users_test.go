@@ -236,3 +236,25 @@ func TestAPutOfAValueThatMarshalsItselfIsMadeByItsOwnProcess(t *testing.T) {
 		}
 	})
 }
+
+func TestACheckVouchesForNoModuleThatItCalls(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		exists := placewell.Method[string, bool]("desk.Exists")
+		open := func(context.Context) (*empty, error) { return new(empty), nil }
+		read := func(_ *empty, ctx context.Context, key string) (bool, error) {
+			_, found, err := deposits.Get(ctx, key)
+			return found, err
+		}
+		check := placewell.Check(func(vault *empty, ctx context.Context) error {
+			_, own := read(vault, ctx, "nobody")
+			_, called := exists.Call(ctx, "nobody")
+			return errors.Join(own, called)
+		})
+		p := start(t, memory.New(), placewell.Define("desk", open, placewell.Bind(exists, read)), placewell.Define("vault", open, check))
+		p.run(control.VersionOrders{Version: 7, Stage: control.Serving, Check: true}, 0, 1)
+		time.Sleep(time.Minute)
+		if status := p.Status(); !status.Checked || !slices.Equal(status.Users, []schema.User{{Table: "deposits", Module: 1}}) {
+			t.Errorf("the status is %+v", status)
+		}
+	})
+}

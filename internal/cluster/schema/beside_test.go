@@ -1,11 +1,13 @@
 package schema
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 // ordersWith declares a table whose lines have a Rest and the given fields, and whose address marshals itself.
@@ -73,4 +75,18 @@ func TestADeployIsWarnedOfEachChangeThatCanRefuseAWrite(t *testing.T) {
 			t.Errorf("%s: got %q, want %q", name, got, test.want)
 		}
 	}
+}
+
+// A deploy of settings alone is one of these. Its Update then drops what the later build added to a trusted value.
+func TestABuildThatIsDeployedAgainAfterItsRollbackIsStillSuperseded(t *testing.T) {
+	var c Catalog
+	cutTo(t, &c, 1, ordersWith(1), Consent{})
+	cutTo(t, &c, 2, ordersWith(2), Consent{})
+	cutTo(t, &c, 3, ordersWith(1), Consent{Rollback: true})
+	cutTo(t, &c, 4, ordersWith(1), Consent{})
+	var wrong error
+	if !c.Policy(4).Uses["orders"].Superseded {
+		wrong = errors.New("it counts as the newest build")
+	}
+	knownbug.Expect(t, "settings-deploy-after-rollback-drops-trusted", wrong)
 }
