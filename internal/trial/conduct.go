@@ -242,7 +242,7 @@ func Load(ctx context.Context, conductor, historyPath string, via []string, faul
 	}
 	defer s.client.Close()
 	s.traffic, s.collector = p.Traffic, p.collector(s.workload)
-	s.traffic.Share, s.client.Origin, s.collector.Faults = guest.Share, guest.Origin, faults
+	s.traffic.Share, s.traffic.Portion, s.client.Origin, s.collector.Faults = guest.Share, guest.Portion, guest.Origin, faults
 	s.say("Share %d: %.0f requests/s at load 1", guest.Share, s.traffic.Rate)
 	s.startClock(guest.Origin)
 	s.client.Connect()

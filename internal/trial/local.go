@@ -265,6 +265,13 @@ func (s *Settings) judge(
 		}
 	}
 	r := report.New(w, e, t, broken)
+	var sent int64
+	for _, h := range e.Hosts {
+		sent += h.Lag.Count()
+	}
+	if r.Behind == "" && load.FellShort(w, s.Rate, sent) {
+		r.Behind = fmt.Sprintf("the client hosts sent only %d requests, which is under 99.5%% of those that were due", sent)
+	}
 	r.Machines, r.Rate, r.Seed, r.RecordsRead, r.AuditedRuns = s.Machines, report.Figure(s.Rate), s.Seed, len(reads.Records), runs
 	return r, nil
 }

@@ -71,11 +71,7 @@ func (s *Settings) Workload() (*workload.Workload, error) {
 
 // collector keeps about as many records by ID as can be read back.
 func (s *Settings) collector(w *workload.Workload) *check.Collector {
-	var requests float64
-	for _, p := range w.Traffic.Phases {
-		requests += s.Rate * p.TotalLoad() * p.Seconds
-	}
-	return check.NewCollector(s.Audit, maxReadBack/requests)
+	return check.NewCollector(s.Audit, maxReadBack/load.Due(w, s.Rate))
 }
 
 func (s *Settings) traffic(run string) load.Traffic {

@@ -19,9 +19,9 @@ type arrival struct {
 	crowd *workload.Crowd // if it is part of one
 }
 
-// arrivals yields a Poisson stream with the given rate at load 1. Independent
+// arrivals yields a Poisson stream whose rate at load 1 may change. Independent
 // Poisson streams add up to one, so each client host draws its own share.
-func arrivals(w *workload.Workload, rate float64, random *rand.Rand) iter.Seq[arrival] {
+func arrivals(w *workload.Workload, rate func() float64, random *rand.Rand) iter.Seq[arrival] {
 	return func(yield func(arrival) bool) {
 		ranks, start := newZipf(w.Traffic.Keys, w.Traffic.Zipf), 0.0
 		for _, phase := range w.Traffic.Phases {
@@ -32,7 +32,7 @@ func arrivals(w *workload.Workload, rate float64, random *rand.Rand) iter.Seq[ar
 				sums = append(sums, sum)
 			}
 			for at := start; ; {
-				if at += random.ExpFloat64() / (rate * phase.TotalLoad()); !(at < start+phase.Seconds) {
+				if at += random.ExpFloat64() / (rate() * phase.TotalLoad()); !(at < start+phase.Seconds) {
 					break
 				}
 				draw := random.Float64() * sum
@@ -48,6 +48,14 @@ func arrivals(w *workload.Workload, rate float64, random *rand.Rand) iter.Seq[ar
 			start += phase.Seconds
 		}
 	}
+}
+
+// Due is the mean number of requests in a workload, for that rate at load 1.
+func Due(w *workload.Workload, rate float64) (requests float64) {
+	for _, phase := range w.Traffic.Phases {
+		requests += rate * phase.TotalLoad() * phase.Seconds
+	}
+	return requests
 }
 
 func keyOf(w *workload.Workload, phase workload.Phase, rank int64) int64 {

@@ -52,7 +52,7 @@ func TestArrivalsFollowThePhases(t *testing.T) {
 	w := parse(t, `{"seconds": 10, "load": 1, "mix": {"keyed": 1, "plain": 3}}, {"seconds": 10, "load": 0},
 		{"seconds": 10, "load": 0.5, "mix": {"plain": 1}, "hot_offset": 13}`)
 	got, short, last := map[string]int{}, 0, time.Duration(0)
-	for a := range arrivals(w, 1000, rand.New(rand.NewPCG(1, 2))) {
+	for a := range arrivals(w, func() float64 { return 1000 }, rand.New(rand.NewPCG(1, 2))) {
 		got[fmt.Sprint(int(a.due.Seconds()/10), a.route.Name, a.key)]++
 		if a.due < 10*time.Second && a.due-last < time.Millisecond {
 			short++
@@ -144,7 +144,7 @@ func TestTrafficDoesNotWaitForAnswers(t *testing.T) {
 	w, traffic := parse(t, `{"seconds": 0.2, "load": 1, "mix": {"plain": 1}}`), Traffic{Rate: 300, Run: "t"}
 	var all sync.WaitGroup
 	due := 0
-	for range arrivals(w, traffic.Rate, rand.New(rand.NewPCG(0, 0))) {
+	for range arrivals(w, func() float64 { return traffic.Rate }, rand.New(rand.NewPCG(0, 0))) {
 		due++
 	}
 	all.Add(due)

@@ -43,6 +43,8 @@ type Traffic struct {
 	// Hoppers is the number of extra clients that send one request after another,
 	// each to a different gateway. Their order needs no clock.
 	Hoppers int
+	// Portion, if set, is told this host's strain now and then, and returns the multiple of Rate that it should send.
+	Portion func(ctx context.Context, strain float64) (float64, error) `json:"-"`
 }
 
 // Send sends the traffic from the client's Origin, and returns when every request
@@ -61,8 +63,12 @@ func (c *Client) Send(ctx context.Context, w *workload.Workload, t Traffic, reco
 			wg.Go(func() { c.checkHealth(scheduled, g) })
 		}
 	}
+	var share portion
+	if t.Portion != nil {
+		wg.Go(func() { share.follow(scheduled, t.Portion) })
+	}
 	slots, count := make(chan struct{}, maxInFlight), 0
-	for a := range arrivals(w, t.Rate, rand.New(rand.NewPCG(t.Seed, uint64(t.Share)))) {
+	for a := range arrivals(w, func() float64 { return t.Rate * share.get() }, rand.New(rand.NewPCG(t.Seed, uint64(t.Share)))) {
 		if !sleep(ctx, a.due-c.now()) {
 			break
 		}
@@ -77,6 +83,7 @@ func (c *Client) Send(ctx context.Context, w *workload.Workload, t Traffic, reco
 			} else {
 				c.do(ctx, r, c.pick(nil))
 			}
+			share.noteLag(r.Attempts[0].Sent - r.Due)
 			if t.Inquire {
 				c.inquire(ctx, r)
 			}

@@ -21,7 +21,7 @@ import (
 )
 
 // prefix carries the protocol's version.
-const prefix = "/trial/1"
+const prefix = "/trial/2"
 
 // Meeting is the conductor's side.
 type Meeting struct {
@@ -35,6 +35,7 @@ type Meeting struct {
 
 	mu       sync.Mutex
 	joined   []bool
+	strains  []float64
 	handedIn map[int]bool
 }
 
@@ -46,12 +47,13 @@ type invitation[Plan any] struct {
 // Open starts to take that many hosts. Their evidence, of at most maxBytes each, goes in dir.
 func Open(l net.Listener, hosts int, dir string, maxBytes int64) *Meeting {
 	m := &Meeting{
-		dir: dir, maxBytes: maxBytes, joined: make([]bool, hosts), handedIn: map[int]bool{},
+		dir: dir, maxBytes: maxBytes, joined: make([]bool, hosts), strains: make([]float64, hosts), handedIn: map[int]bool{},
 		full: make(chan struct{}), begun: make(chan struct{}), complete: make(chan struct{}),
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST "+prefix+"/join", m.join)
 	mux.HandleFunc("GET "+prefix+"/clock", m.clock)
+	mux.HandleFunc("POST "+prefix+"/portion/{share}", m.portion)
 	mux.HandleFunc("PUT "+prefix+"/evidence/{share}", m.take)
 	m.server.Handler, m.server.ReadHeaderTimeout = mux, time.Minute
 	go func() { _ = m.server.Serve(l) }() // a listener that fails shows as hosts that never come
@@ -133,10 +135,18 @@ func (m *Meeting) clock(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (m *Meeting) take(w http.ResponseWriter, r *http.Request) {
+// shareOf returns the share that a request names, or else answers it.
+func (m *Meeting) shareOf(w http.ResponseWriter, r *http.Request) (share int, ok bool) {
 	share, err := strconv.Atoi(r.PathValue("share"))
-	if err != nil || share < 0 || share >= len(m.joined) {
+	if ok = err == nil && share >= 0 && share < len(m.joined); !ok {
 		http.Error(w, "no such share", http.StatusNotFound)
+	}
+	return share, ok
+}
+
+func (m *Meeting) take(w http.ResponseWriter, r *http.Request) {
+	share, ok := m.shareOf(w, r)
+	if !ok {
 		return
 	}
 	file, err := os.Create(File(m.dir, share))
