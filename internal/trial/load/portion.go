@@ -7,14 +7,17 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/placewell/placewell/internal/base/cores"
+	"github.com/prometheus/procfs"
+
 	"github.com/placewell/placewell/internal/trial/workload"
 )
 
 const (
 	reportEvery = 250 * time.Millisecond
-	// A mean lag of easyLag is a strain of 1, as is the pressure cores.Slight.
-	easyLag = 3 * time.Millisecond
+	// A mean lag of easyLag is a strain of 1. So is the loss of easySteal of the CPU that the host wanted, which shows sooner.
+	easyLag, easySteal = 3 * time.Millisecond, 0.2
+	// assumedSeconds of CPU are taken to have been granted, so that one stolen tick of an idle host means little.
+	assumedSeconds = 0.1
 	// strainKept is what a report keeps of the one before, since a host's bad spell lasts for seconds.
 	strainKept = 0.93
 )
@@ -45,11 +48,22 @@ func (p *portion) meanLag() time.Duration {
 	return mean
 }
 
+// readSteal returns the seconds of CPU that a hypervisor has withheld from this host, and those that the host has wanted.
+func readSteal() (stolen, wanted float64) {
+	proc, _ := procfs.NewDefaultFS()
+	stat, _ := proc.Stat() // Without it, the lag has to do.
+	t := stat.CPUTotal
+	return t.Steal, t.Steal + t.User + t.Nice + t.System + t.IRQ + t.SoftIRQ
+}
+
 // follow trades the host's strain for its portion until ctx ends. It keeps the last one while ask fails.
-func (p *portion) follow(ctx context.Context, ask func(context.Context, float64) (float64, error)) {
-	var gauge cores.Gauge
+func (p *portion) follow(ctx context.Context, steal func() (stolen, wanted float64), ask func(context.Context, float64) (float64, error)) {
+	stolen, wanted := steal()
 	for strain := 0.0; sleep(ctx, reportEvery); {
-		strain = max(strainKept*strain, float64(p.meanLag())/float64(easyLag), float64(gauge.Pressure())/float64(cores.Slight))
+		stolenBefore, wantedBefore := stolen, wanted
+		stolen, wanted = steal()
+		lost := (stolen - stolenBefore) / (max(wanted-wantedBefore, 0) + assumedSeconds)
+		strain = max(strainKept*strain, float64(p.meanLag())/float64(easyLag), lost/easySteal)
 		if share, err := ask(ctx, strain); err == nil {
 			p.extra.Store(math.Float64bits(share - 1))
 		}

@@ -3,30 +3,35 @@ package load
 import (
 	"context"
 	"errors"
+	"math"
+	"slices"
 	"testing"
-	"time"
 
 	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
-func TestAHostReportsItsLagAndKeepsItsLastPortion(t *testing.T) {
+func TestAHostReportsItsStrainAndKeepsItsLastPortion(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		var p portion
+		var stolen, wanted float64
 		var strains []float64
-		p.noteLag(20 * easyLag)
-		p.noteLag(0)
 		ctx, stop := context.WithCancel(t.Context())
-		p.follow(ctx, func(_ context.Context, strain float64) (float64, error) {
-			if strains = append(strains, strain); len(strains) == 1 {
-				return 0.25, nil
+		p.follow(ctx, func() (float64, float64) { return stolen, wanted }, func(_ context.Context, strain float64) (float64, error) {
+			switch strains = append(strains, math.Round(10*strain)/10); len(strains) {
+			case 1:
+				stolen, wanted = 3*easySteal, 1-assumedSeconds
+			case 2:
+				p.noteLag(20 * easyLag)
+				p.noteLag(0)
+			case 4:
+				stop()
+				return 0, errors.New("the conductor is silent")
 			}
-			stop()
-			return 0, errors.New("the conductor is silent")
+			return 0.25, nil
 		})
-		if len(strains) != 2 || strains[0] != 10 || strains[1] >= 10 || strains[1] < 9 || p.get() != 0.25 {
+		if !slices.Equal(strains, []float64{0, 3, 10, 9.3}) || p.get() != 0.25 {
 			t.Errorf("it reported %v, and sends %v", strains, p.get())
 		}
-		time.Sleep(time.Second) // The gauge's reading ends.
 	})
 }
 

@@ -65,7 +65,7 @@ func (c *Client) Send(ctx context.Context, w *workload.Workload, t Traffic, reco
 	}
 	var share portion
 	if t.Portion != nil {
-		wg.Go(func() { share.follow(scheduled, t.Portion) })
+		wg.Go(func() { share.follow(scheduled, readSteal, t.Portion) })
 	}
 	slots, count := make(chan struct{}, maxInFlight), 0
 	for a := range arrivals(w, func() float64 { return t.Rate * share.get() }, rand.New(rand.NewPCG(t.Seed, uint64(t.Share)))) {
