@@ -85,7 +85,7 @@ func Open[T comparable](dir, name string) (_ *Cell[T], err error) {
 	if err := c.reseal(); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
-	sweep(filepath.Dir(prefix))
+	sweep(surplus(filepath.Dir(prefix)))
 	return c, nil
 }
 
@@ -135,12 +135,22 @@ func (c *Cell[T]) Store(value *T) {
 // Touch notes that the cell is still in use. Those that were used longest ago are the first to be removed.
 func (c *Cell[T]) Touch() { c.page.used.Store(time.Now().UnixNano()) }
 
-// lastUse returns when the cell in a file was last touched, or 0.
+// lastUse returns when the cell in a file was last touched, or 0 if there is no such file.
+// One that has never been touched may be in the middle of its first Open, so it is as old as its file.
 func lastUse(path string) (used int64) {
-	if file, err := os.Open(path); err == nil {
-		_ = errors.Join(binary.Read(file, binary.NativeEndian, &used), file.Close())
+	file, err := os.Open(path)
+	if err != nil {
+		return 0
 	}
-	return used
+	defer file.Close()
+	if binary.Read(file, binary.NativeEndian, &used) == nil && used != 0 {
+		return used
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return 0
+	}
+	return info.ModTime().UnixNano()
 }
 
 // Close leaves the value to the next process.
@@ -199,20 +209,35 @@ func lock(path string, flags int) (*os.File, error) {
 	return file, nil
 }
 
-// sweep removes the closed cells beyond the maxFiles that were used last. What it fails to remove is left for the next.
-func sweep(folder string) {
+// A use is a file, and when it was last used.
+type use struct {
+	path string
+	at   int64
+}
+
+// surplus returns the files beyond the maxFiles that were used last.
+func surplus(folder string) (uses []use) {
 	entries, _ := os.ReadDir(folder)
 	if len(entries) <= maxFiles {
-		return
+		return nil
 	}
-	used := map[string]int64{}
 	for _, entry := range entries {
-		used[entry.Name()] = lastUse(filepath.Join(folder, entry.Name()))
+		path := filepath.Join(folder, entry.Name())
+		uses = append(uses, use{path, lastUse(path)})
 	}
-	slices.SortFunc(entries, func(a, b os.DirEntry) int { return cmp.Compare(used[b.Name()], used[a.Name()]) })
-	for _, entry := range entries[maxFiles:] {
-		if file, err := lock(filepath.Join(folder, entry.Name()), 0); err == nil {
-			_ = errors.Join(os.Remove(file.Name()), file.Close())
+	slices.SortFunc(uses, func(a, b use) int { return cmp.Compare(b.at, a.at) })
+	return uses[maxFiles:]
+}
+
+// sweep removes the files that are closed, and have not been used since. What it fails to remove is left for the next.
+// It does not even lock the others, since that could make their owner's Open fail.
+func sweep(uses []use) {
+	for _, u := range uses {
+		if lastUse(u.path) != u.at {
+			continue
+		}
+		if file, err := lock(u.path, 0); err == nil {
+			_ = errors.Join(os.Remove(u.path), file.Close())
 		}
 	}
 }

@@ -108,15 +108,51 @@ func TestACellIsRefusedIfOthersCouldChangeIt(t *testing.T) {
 	}
 }
 
+// crowd gives a folder too many cells, which were all last used at one time.
+func crowd(t *testing.T, folder string, used time.Time) {
+	for i := range maxFiles + 10 {
+		must.Pass(t, os.WriteFile(filepath.Join(folder, fmt.Sprint(i)), binary.NativeEndian.AppendUint64(nil, uint64(used.UnixNano())), 0o600))
+	}
+}
+
+func TestACellThatIsBeingMadeIsNotRemoved(t *testing.T) {
+	folder := ownHost(t)
+	swap(t, "/a", "x", 7)
+	crowd(t, folder, time.Now().Add(-time.Hour))
+	stages := map[string][]byte{"created": nil, "grown": make([]byte, 64)}
+	for name, content := range stages {
+		must.Pass(t, os.WriteFile(filepath.Join(folder, name), content, 0o600))
+	}
+	swap(t, "/a", "x", 7)
+	for name := range stages {
+		if _, err := os.Stat(filepath.Join(folder, name)); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestASlowSweepSparesACellThatWasUsedMeanwhile(t *testing.T) {
+	folder := ownHost(t)
+	swap(t, "/old", "x", 7)
+	c := must.Have(Open[value]("/old", "x"))(t)
+	crowd(t, folder, time.Now())
+	found := surplus(folder)
+	if oldest := found[len(found)-1].path; oldest != c.file.Name() {
+		t.Fatalf("%s is the first to be removed", oldest)
+	}
+	must.Pass(t, c.Close())
+	sweep(found)
+	if got := swap(t, "/old", "x", 7); got != 7 {
+		t.Errorf("the cell has %d", got)
+	}
+}
+
 func TestTheOldestClosedCellsAreRemoved(t *testing.T) {
 	folder := ownHost(t)
 	running := must.Have(Open[value]("/running", "x"))(t)
 	running.Store(&value{7})
 	swap(t, "/old", "x", 7)
-	for i := range maxFiles + 10 {
-		used := binary.NativeEndian.AppendUint64(nil, uint64(time.Now().UnixNano()))
-		must.Pass(t, os.WriteFile(filepath.Join(folder, fmt.Sprint(i)), used, 0o600))
-	}
+	crowd(t, folder, time.Now())
 	swap(t, "/new", "x", 7)
 	if left := len(must.Have(os.ReadDir(folder))(t)); left != maxFiles+1 {
 		t.Errorf("%d files are left", left)
