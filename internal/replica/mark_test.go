@@ -21,23 +21,27 @@ func groupWithOneDown(t *testing.T) (c *cluster, left []*member) {
 	t.Cleanup(func() { must.Pass(t, hostmem.Forget(dir)) })
 	c = newGroup(t, 3, func(config *Config) { config.Dir, config.KeepMark = dir, true })
 	c.crash(c.members[0])
-	c.awaitLoneWitnesses(c.members[1:]...)
+	c.awaitLoneWitness(c.members[1], c.members[2])
+	c.awaitLoneWitness(c.members[2], c.members[1])
 	return c, c.members[1:]
 }
 
-// awaitLoneWitnesses waits until the members have dropped the tokens of the one that is down.
-func (c *cluster) awaitLoneWitnesses(members ...*member) {
-	for _, m := range members {
-		c.await("a partial set of tokens", func() bool {
-			tokens := 0
-			must.Pass(c, m.with(func(core *consensus.Core) {
-				for _, value := range core.Mark().Claim.Tokens {
-					tokens += int(min(value, 1))
-				}
-			}))
-			return tokens == 1
-		})
+// awaitLoneWitness waits until the mark in a member's host has the token of one witness, and no other.
+// To count the tokens would not do, since a member that had heard only the dead one has one too.
+func (c *cluster) awaitLoneWitness(holder, witness *member) {
+	if holder.mark == nil || witness.mark == nil {
+		c.Fatal("a member keeps no mark")
 	}
+	stored := func(m *member) (mark consensus.Mark) {
+		m.locked(func() { mark = m.mark.Load() })
+		return mark
+	}
+	c.await("a partial set of tokens", func() bool {
+		tokens, seat := stored(holder).Claim.Tokens, stored(witness).Seat
+		held := tokens[seat] != 0
+		tokens[seat] = 0
+		return held && tokens == consensus.Claim{}.Tokens
+	})
 }
 
 func TestCrashesWhileAMemberIsDown(t *testing.T) {
