@@ -215,6 +215,7 @@ type exchange struct {
 	retries   int
 	budget    *budget
 	throttle  *throttle
+	subject   subject
 	// outwaits says that giveUp moves on for as long as the key is running.
 	outwaits bool
 	// renewable is the time up to which renew may move giveUp, or zero.
@@ -230,16 +231,21 @@ type exchange struct {
 
 // run makes attempts until one has an answer, or no more may be made.
 func (x *exchange) run() (*http.Response, error) {
+	// Until it is sent it is no retry, so it does not compete for the budget with the backlog of those that are.
+	for x.subject.request = x.request; x.throttle.holds(&x.subject); {
+		if err := x.wait(time.Second); err != nil {
+			return nil, x.failure(fmt.Errorf("%w; %w", errHeldBack, err))
+		}
+		x.subject.parts, x.subject.groups = nil, nil
+	}
 	for {
-		a := attempt{cause: errHeldBack, again: true, saturated: true, retryAfter: time.Second}
-		if x.retries > 0 || !x.throttle.holds(x.request) {
-			if a = x.attempt(); a.saturated {
-				x.throttle.noteRefusal(x.request)
-			}
+		a := x.attempt()
+		if a.saturated {
+			x.throttle.noteRefusal(&x.subject)
 		}
 		if a.answer != nil {
 			x.budget.noteAnswer()
-			x.throttle.noteAnswer(x.request)
+			x.throttle.noteAnswer(&x.subject)
 			return a.answer, nil
 		}
 		if !a.again {

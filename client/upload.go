@@ -19,6 +19,7 @@ func (x *exchange) makeRepeatable(trailer http.Header) error {
 		return checkLength(r, 0)
 	}
 	body, err := io.ReadAll(io.LimitReader(r.Body, maxBody+1))
+	x.subject.body = body[:min(len(body), partedBytes)]
 	if err == nil && len(body) > maxBody && r.GetBody != nil && len(trailer) == 0 {
 		x.unsent = struct {
 			io.Reader
