@@ -19,19 +19,14 @@ const releaseWait = 3 * time.Second
 // longestHold is how long a request waits for a cut. Restored managers may renew leases for hours without making one.
 const longestHold = 30 * time.Second
 
-// SetRights replaces what the gateway may do.
+// SetRights replaces what the gateway may do. A mere renewal does not wait for mu, which a crowd of requests may be queueing for.
 func (g *Gateway) SetRights(rights lease.Rights) {
-	g.mu.Lock()
-	old := g.rights
-	g.rights = rights
+	old := g.rights.Swap(&rights)
 	g.news.Ring()
-	changed := old.Newer.Version != rights.Newer.Version || old.Newer.From != rights.Newer.From ||
-		old.Older.Version != rights.Older.Version
-	if changed {
+	if old.Newer.Version != rights.Newer.Version || old.Newer.From != rights.Newer.From || old.Older.Version != rights.Older.Version {
+		g.mu.Lock()
 		g.timeClosing()
-	}
-	g.mu.Unlock()
-	if changed {
+		g.mu.Unlock()
 		g.config.Changed()
 	}
 }
@@ -42,7 +37,7 @@ func (g *Gateway) timeClosing() {
 	if g.closing != nil {
 		g.closing.Stop()
 	}
-	if wait := g.rights.Newer.From.Sub(g.config.Now()); wait > 0 {
+	if wait := g.rights.Load().Newer.From.Sub(g.config.Now()); wait > 0 {
 		g.closing = time.AfterFunc(wait, func() {
 			g.mu.Lock()
 			g.timeClosing() // in case the timer's clock ran ahead
@@ -64,8 +59,9 @@ func (g *Gateway) pin(ctx context.Context) (*version, clock.Time) {
 		return nil, arrived
 	}
 	for now := arrived; ; now = g.config.Now() {
-		number, until, ok := g.rights.Admit(now)
-		if newest := g.versions[g.rights.Newer.Version]; newest != nil && number == newest.number && now > arrived {
+		rights := g.rights.Load() // after the clock, so that no request is admitted by rights that had been given up
+		number, until, ok := rights.Admit(now)
+		if newest := g.versions[rights.Newer.Version]; newest != nil && number == newest.number && now > arrived {
 			newest.maxHold = max(newest.maxHold, now.Sub(arrived))
 		}
 		if v := g.versions[number]; ok && v != nil {
@@ -83,16 +79,19 @@ func (g *Gateway) pin(ctx context.Context) (*version, clock.Time) {
 			}
 			ok = now < until
 		}
-		if giveUp := arrived.Add(longestHold); !ok || now >= giveUp || !g.hold(ctx, min(until, giveUp).Sub(now)) {
+		if giveUp := arrived.Add(longestHold); !ok || now >= giveUp || !g.hold(ctx, rights, min(until, giveUp).Sub(now)) {
 			return nil, now
 		}
 	}
 }
 
-// hold releases mu until there is news or d has passed. It reports whether the
+// hold releases mu until there is news since the rights were seen, or d has passed. It reports whether the
 // client is still there.
-func (g *Gateway) hold(ctx context.Context, d time.Duration) bool {
+func (g *Gateway) hold(ctx context.Context, seen *lease.Rights, d time.Duration) bool {
 	news := g.news.Next()
+	if g.rights.Load() != seen {
+		return true
+	}
 	g.mu.Unlock()
 	defer g.mu.Lock()
 	return sleep.AtMost(ctx, d, news)
@@ -103,14 +102,12 @@ func (g *Gateway) unpin(v *version, now clock.Time) bool {
 	if v.inFlight--; v.inFlight == 0 && len(g.removed) > 0 {
 		g.removed = slices.DeleteFunc(g.removed, func(other *version) bool { return other == v })
 	}
-	return v.inFlight == 0 && g.rights.Closed(v.number, now)
+	return v.inFlight == 0 && g.rights.Load().Closed(v.number, now)
 }
 
 // leased reports whether the node may still speak for a version.
 func (g *Gateway) leased(v *version) bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.before(g.rights.LeasedUntil(v.number))
+	return g.before(g.rights.Load().LeasedUntil(v.number))
 }
 
 // Drained reports whether the gateway will never again admit to a version, and
@@ -120,7 +117,7 @@ func (g *Gateway) Drained(number control.Version) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	v := g.versions[number]
-	return g.rights.Closed(number, g.config.Now()) && (v == nil || v.inFlight == 0) &&
+	return g.rights.Load().Closed(number, g.config.Now()) && (v == nil || v.inFlight == 0) &&
 		!slices.ContainsFunc(g.removed, func(older *version) bool { return older.number <= number })
 }
 
@@ -134,7 +131,7 @@ func (g *Gateway) Own(number control.Version) (drained bool, inherited control.V
 			inherited = min(cmp.Or(inherited, number), older.number)
 		}
 	}
-	return v != nil && v.inFlight == 0 && g.rights.Closed(number, g.config.Now()), inherited
+	return v != nil && v.inFlight == 0 && g.rights.Load().Closed(number, g.config.Now()), inherited
 }
 
 // MaxHold returns the longest that a request was held for a version's cut.

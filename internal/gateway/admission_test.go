@@ -47,6 +47,20 @@ func TestACutHoldsThenSwitchesThenDrains(t *testing.T) {
 	})
 }
 
+// It hangs if a renewal takes the mutex.
+func TestARenewalDoesNotQueueBehindRequests(t *testing.T) {
+	g := New(Config{})
+	defer g.Close()
+	rights := lease.Rights{Until: 1, Newer: lease.Window{Version: 1, Until: 1}}
+	g.SetRights(rights)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	rights.Until, rights.Newer.Until = forever, forever
+	if g.SetRights(rights); !g.leased(&version{number: 1}) {
+		t.Error("the renewal had no effect")
+	}
+}
+
 func TestAnIdleGatewayReportsItsDrain(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		r := newRig(t, napping)

@@ -23,7 +23,7 @@ func (g *Gateway) SetIsolated(isolated bool) { g.isolated.Store(isolated) }
 
 func (g *Gateway) health(w http.ResponseWriter, r *http.Request) {
 	g.mu.Lock()
-	number, _, ok := g.rights.Admit(g.config.Now())
+	number, _, ok := g.rights.Load().Admit(g.config.Now())
 	v := g.versions[number]
 	g.mu.Unlock()
 	w.Header().Set("Cache-Control", "no-store")

@@ -43,8 +43,8 @@ func (g *Gateway) Totals() Totals {
 	routes := map[string]traffic{"": unrouted}
 	g.mu.Lock()
 	now := g.config.Now()
-	totals := Totals{LeaseLeft: max(0, g.rights.Until.Sub(now)), InFlight: g.requests.Load(), Holds: g.holds, Held: g.held}
-	totals.Admitting, _, _ = g.rights.Admit(now)
+	totals := Totals{LeaseLeft: max(0, g.rights.Load().Until.Sub(now)), InFlight: g.requests.Load(), Holds: g.holds, Held: g.held}
+	totals.Admitting, _, _ = g.rights.Load().Admit(now)
 	for _, v := range g.versions {
 		for _, e := range v.entries {
 			routes[e.Pattern] = *e.total

@@ -93,7 +93,7 @@ func (g *Gateway) AddVersion(release *control.Release, router Router) error {
 			old.heir = v.number
 		}
 	}
-	if serving := g.versions[g.rights.Newer.Version]; serving != nil {
+	if serving := g.versions[g.rights.Load().Newer.Version]; serving != nil {
 		v.noteFormer(serving)
 	}
 	g.versions[v.number] = v

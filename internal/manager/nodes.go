@@ -48,6 +48,7 @@ func (m *manager) acceptNode(conn context.Context, _ rpc.Peer) rpc.Handler {
 	control.Remind.Handle(mux, within(c.session, (*session).remind))
 	testimony.Op.Handle(mux, within(c.session, (*session).testify))
 	lease.Renew.Handle(mux, within(c.session, (*session).renew))
+	lease.RenewApart.Handle(mux, within(func(context.Context) (*leaderState, error) { return m.leading() }, (*leaderState).renewApart))
 	lease.Count.Handle(mux, m.countdown)
 	m.tunnels.Handle(mux)
 	return mux.Serve
@@ -143,21 +144,34 @@ func (s *session) renew(ctx context.Context, request lease.Request) (lease.Grant
 	if machine.Name == "" {
 		return lease.Grant{}, fleet.ErrReplaced
 	}
+	return s.grant(ctx, arrived, machine, request)
+}
+
+func (r *leaderState) renewApart(ctx context.Context, named lease.NamedRequest) (lease.Grant, error) {
+	arrived := clock.Now()
+	machine, err := r.fleet.HearApart(named.Machine, named.Request.Holder)
+	if err != nil {
+		return lease.Grant{}, err
+	}
+	return r.grant(ctx, arrived, machine, named.Request)
+}
+
+func (r *leaderState) grant(ctx context.Context, arrived clock.Time, machine control.Machine, request lease.Request) (lease.Grant, error) {
 	if request.Holder != machine.Incarnation || request.Holder == lease.Stranger {
 		return lease.Grant{}, errors.New("a lease's holder must be the node's incarnation, and not 0")
 	}
 	for {
-		if err := s.confirm(ctx); err != nil {
+		if err := r.confirm(ctx); err != nil {
 			return lease.Grant{}, err
 		}
-		s.mu.Lock()
-		grant, enrolled := s.driver.Leases.Grant(arrived, clock.Now(), request)
-		s.mu.Unlock()
+		r.mu.Lock()
+		grant, enrolled := r.driver.Leases.Grant(arrived, clock.Now(), request)
+		r.mu.Unlock()
 		if enrolled {
-			grant.Log = s.logID
+			grant.Log = r.logID
 			return grant, nil
 		}
-		if err := s.roster.enrol(ctx, machine); err != nil {
+		if err := r.roster.enrol(ctx, machine); err != nil {
 			return lease.Grant{}, err
 		}
 	}

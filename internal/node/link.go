@@ -20,6 +20,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/cluster/testimony"
 	"github.com/placewell/placewell/internal/manager/finder"
+	"github.com/placewell/placewell/internal/node/leasing"
 	"github.com/placewell/placewell/internal/node/supervisor"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/pki"
@@ -40,14 +41,18 @@ var toManager = rpc.Target{Role: pki.Manager, Service: control.FleetService, Any
 // followManager stays connected to whichever manager leads, until ctx ends.
 func (n *node) followManager(ctx context.Context) {
 	managers := finder.Finder{Dialer: n.dialer, Target: toManager, Managers: n.config.Member.Managers, Meet: enrol.HomeOf(n.dialer.Credential).Meet}
+	apart := leasing.Apart{Keeper: n.lease, Machine: n.config.Machine.Name, Dial: func(ctx context.Context, address string) (*rpc.Conn, error) {
+		return n.dialer.Dial(ctx, address, toManager)
+	}}
 	// A cause that repeats, such as a name that is taken, is neither logged nor
 	// tried again at full speed.
 	var last string
 	var repeats time.Duration
-	managers.Follow(ctx, func(ctx context.Context, link finder.Link) error {
+	managers.Follow(ctx, func(life context.Context, link finder.Link) error {
 		n.setPath(link.Via)
 		n.link.Store(&link)
-		return n.session(ctx, link, func() {
+		return n.session(life, link, func() {
+			apart.Follow(ctx, link.Address)
 			slog.Info("linked to the leading manager")
 			last = ""
 		})

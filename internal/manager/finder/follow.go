@@ -23,6 +23,8 @@ const (
 // Link is what one session of Follow may use.
 type Link struct {
 	Leader *rpc.Conn
+	// Address is the leader's.
+	Address string
 	// Via is the follower whose tunnel carries Leader, or "" if that is direct.
 	Via string
 	// Followers returns the working connections to the other managers, in a steady order.
@@ -66,7 +68,7 @@ func (l *links) stay(ctx context.Context, link answer, session func(context.Cont
 		cancel()
 		successor <- next
 	}()
-	err := session(ctx, Link{link.conn, link.via, func() []*rpc.Conn { return l.others(link.address) }, l.reachesMost})
+	err := session(ctx, Link{link.conn, link.address, link.via, func() []*rpc.Conn { return l.others(link.address) }, l.reachesMost})
 	cancel()
 	if next := <-successor; next.conn != nil {
 		// The silent manager may still think that the session is on.

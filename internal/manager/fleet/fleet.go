@@ -97,6 +97,8 @@ type node struct {
 	Node
 	// heard is when it last sent anything, and probed when it was asked to.
 	heard, probed time.Time
+	// linked is when it last sent anything on a link.
+	linked time.Time
 	// missed is when it went down, until a partial picture has waited for it.
 	missed time.Time
 	// holder is the node that last had the name, under this leader or an earlier one.

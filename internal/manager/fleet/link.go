@@ -197,7 +197,7 @@ func (l *Link) collect(last uint64) (orders, base control.Orders) {
 func (l *Link) current() bool { return l.node != nil && l.node.link == l }
 
 func (l *Link) hear(now time.Time) {
-	l.node.heard, l.node.probed = now, time.Time{}
+	l.node.heard, l.node.linked, l.node.probed = now, now, time.Time{}
 	l.fleet.setUp(l.node, true, now)
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,43 +20,84 @@ import (
 type Keeper struct {
 	// publish is called with mu held, so that rights arrive in order.
 	publish func(lease.Rights)
-	granted chan struct{}
+	// news rings when the holder may have become due sooner.
+	news sleep.Bell
 
 	mu     sync.Mutex
 	holder *lease.Holder
 	// recall is the last of which the holder was given notice.
 	recall lease.Recall
+	// Each path is nil while there is none.
+	session, apart *path
 }
 
 // New returns a keeper without rights, which calls publish whenever they may have changed.
 func New(self control.Incarnation, publish func(lease.Rights)) *Keeper {
-	return &Keeper{publish: publish, granted: make(chan struct{}, 1), holder: lease.NewHolder(self)}
+	return &Keeper{publish: publish, holder: lease.NewHolder(self)}
 }
 
-// Renew asks at once, and then whenever the holder is due. Each request runs in calls, so that
-// none waits for an earlier reply. Followers returns the open connections to the other managers.
+// A path is a connection to the leader on which the lease may be renewed.
+type path struct {
+	conn *rpc.Conn
+	// send is called with mu held, and must not wait for the reply.
+	send func(lease.Request)
+	// proven is set once the path apart has brought a grant.
+	proven atomic.Bool
+}
+
+// Renew renews the lease on a session's connection, whenever an Apart cannot, until ctx ends. Each request runs in calls,
+// so that none waits for an earlier reply. Followers returns the open connections to the other managers.
 func (k *Keeper) Renew(ctx context.Context, leader *rpc.Conn, followers func() []*rpc.Conn, calls *errgroup.Group) error {
-	for turn := rand.Uint(); ctx.Err() == nil; turn++ {
-		k.mu.Lock()
-		request, delegates := k.holder.Ask(clock.Now()), k.holder.Delegates()
-		k.mu.Unlock()
-		if request.Countdown == 0 {
-			calls.Go(func() error { return k.renew(ctx, leader, request) })
-		} else {
-			// Each goes to another follower than the last, so one that has failed costs little.
-			asked := leader
-			if others := followers(); delegates && len(others) > 0 {
-				asked = others[turn%uint(len(others))]
-			}
-			calls.Go(func() error { k.count(ctx, asked, request); return nil })
+	turn := rand.Uint()
+	k.use(ctx, &k.session, &path{conn: leader, send: func(request lease.Request) {
+		if turn++; request.Countdown == 0 {
+			calls.Go(func() error { return k.takeGrant(lease.Renew.Call(ctx, leader, request)) })
+			return
 		}
-		k.awaitDue(ctx)
-	}
+		// Each goes to another follower than the last, so one that has failed costs little.
+		asked := leader
+		if others := followers(); k.holder.Delegates() && len(others) > 0 {
+			asked = others[turn%uint(len(others))]
+		}
+		calls.Go(func() error { k.count(ctx, asked, request); return nil })
+	}})
 	return ctx.Err()
 }
 
-func (k *Keeper) renew(ctx context.Context, leader *rpc.Conn, request lease.Request) error {
-	grant, err := lease.Renew.Call(ctx, leader, request)
+// use keeps p in its slot until ctx ends. It asks at once, and then whenever the holder is due.
+func (k *Keeper) use(ctx context.Context, slot **path, p *path) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	*slot = p
+	p.send(k.holder.Ask(clock.Now()))
+	for ctx.Err() == nil {
+		news, left := k.news.Next(), k.holder.Due().Sub(clock.Now())
+		if left <= 0 {
+			k.ask()
+			continue
+		}
+		k.mu.Unlock()
+		sleep.AtMost(ctx, left, news)
+		k.mu.Lock()
+	}
+	*slot = nil
+}
+
+// ask sends a request apart, and also in the session unless that is sure to be needless.
+// Only a session knows the followers, who answer countdowns. The caller holds mu.
+func (k *Keeper) ask() {
+	request := k.holder.Ask(clock.Now())
+	if k.apart != nil && (request.Countdown == 0 || k.session == nil) {
+		if k.apart.send(request); k.apart.proven.Load() && k.apart.conn.Responsive() {
+			return
+		}
+	}
+	if k.session != nil {
+		k.session.send(request)
+	}
+}
+
+func (k *Keeper) takeGrant(grant lease.Grant, err error) error {
 	if err == nil {
 		k.take(func(now clock.Time) { k.holder.Take(now, grant) })
 	}
@@ -76,7 +118,7 @@ func (k *Keeper) take(change func(now clock.Time)) {
 	defer k.mu.Unlock()
 	change(clock.Now())
 	k.publish(k.holder.Rights())
-	sleep.Wake(k.granted)
+	k.news.Ring()
 }
 
 // Notice makes the holder ask at once, if the recall is new.
@@ -86,7 +128,7 @@ func (k *Keeper) Notice(recall lease.Recall) {
 	if recall != k.recall {
 		k.recall = recall
 		k.holder.Notice(recall)
-		sleep.Wake(k.granted)
+		k.news.Ring()
 	}
 }
 
@@ -95,16 +137,4 @@ func (k *Keeper) Live() bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	return clock.Now() < k.holder.Rights().Until
-}
-
-func (k *Keeper) awaitDue(ctx context.Context) {
-	for ctx.Err() == nil {
-		k.mu.Lock()
-		left := k.holder.Due().Sub(clock.Now())
-		k.mu.Unlock()
-		if left <= 0 {
-			return
-		}
-		sleep.AtMost(ctx, left, k.granted)
-	}
 }
