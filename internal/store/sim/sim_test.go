@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/testing/bubble"
 )
 
@@ -15,6 +16,12 @@ var (
 	replay = flag.Int("seed", -1, "run only this seed, with the servers' logs")
 	only   = flag.String("episode", "", "run only episodes of this `name`")
 )
+
+// By the real clock, the servers would think that they had been paused or that the date had been set, as the host's speed varied.
+func TestMain(m *testing.M) {
+	clock.FollowPackageTime()
+	m.Run()
+}
 
 const episodesPerRun = 3
 
