@@ -1,12 +1,9 @@
 package overload
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 // hotRecord has requests for one record, which is named in their bodies and can take 50 a second, beside ten a second for others.
@@ -20,14 +17,12 @@ func hotRecord(perSecond float64) scenario {
 
 func TestAHotKeyThatIsMostOfItsRouteShutsOutNoOther(t *testing.T) {
 	t.Parallel()
-	var wrong error
-	for seed := range uint64(8) {
+	for seed := range uint64(16) {
 		steady := sum(hotRecord(70).run(seed, 30)[10:25])
 		if steady.bystanders > 15 {
-			wrong = fmt.Errorf("with seed %d, %d of about 150 requests for other keys were refused", seed, steady.bystanders)
+			t.Errorf("with seed %d, %d of about 150 requests for other keys were refused", seed, steady.bystanders)
 		}
 	}
-	knownbug.Expect(t, "hot-key-shuts-out-other-keys", wrong)
 }
 
 // The crowd takes the record's queue to the longest wait for a lock at once, so that it is never seen to grow.
@@ -35,15 +30,13 @@ func TestAHotKeyIsLimitedThoughItsWaitsAreCutOff(t *testing.T) {
 	t.Parallel()
 	s := hotRecord(300)
 	s.lockWait, s.priorities[quickRoute] = 5*time.Second, Critical
-	var wrong error
-	for seed := range uint64(8) {
+	for seed := range uint64(16) {
 		steady := sum(s.run(seed, 35)[15:25])
 		inTime, _ := slices.BinarySearch(steady.latencies, s.lockWait)
 		if aborted := len(steady.latencies) - inTime; aborted > steady.refused {
-			wrong = fmt.Errorf("with seed %d, %d requests waited until they were aborted, and %d were refused", seed, aborted, steady.refused)
+			t.Errorf("with seed %d, %d requests waited until they were aborted, and %d were refused", seed, aborted, steady.refused)
 		}
 	}
-	knownbug.Expect(t, "hot-key-in-body-is-never-limited", wrong)
 }
 
 // abortLongWaits ends the requests that have waited for lockWait at the owner.
@@ -51,6 +44,7 @@ func (m *model) abortLongWaits() {
 	for p := &m.keyed; m.lockWait > 0 && len(p.queue) > 0 && m.now.Sub(p.queue[0].entered) >= m.lockWait; {
 		j := p.queue[0]
 		p.queue, j.queued = p.queue[1:], j.queued+m.lockWait
+		j.ticket.Aborted = true
 		m.finish(j)
 	}
 }

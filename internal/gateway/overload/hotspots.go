@@ -37,23 +37,28 @@ const (
 // in which the two differ are suspects. Any other request clears its own.
 //
 // A key may also be in a header or the body, so a request's details are traits too. They tell apart many kinds of
-// request that always wait long for the store, such as one customer's imports. So their queue must also be seen to grow.
+// request that always wait long for the store, such as one customer's imports. So their queue must also be seen to grow, or to end in aborts.
+//
+// A key that is most of its route does get the route limited. It is then found by a census (census.go).
 type hotspots struct {
 	newest   visit               // of the requests that have ended, the last to begin
 	suspects map[uint64]*suspect // by the hash of a trait; nil while all is well
 	until    clock.Time          // when the last of them is forgotten
+	census   *census             // nil until the route's line has had waiters
 }
 
 // visit is a request that has ended.
 type visit struct {
-	url    URL
-	began  clock.Time
-	queued time.Duration
+	url     URL
+	began   clock.Time
+	queued  time.Duration
+	aborted bool
 }
 
 type suspect struct {
 	first, last clock.Time // when its requests were singled out
 	again       int        // how many were, after the first
+	aborted     int        // of those
 	line        *line      // nil during probation
 
 	// Since the request that began at roseFrom met lowest, none of the risers has met much less than the highest before it.
@@ -148,7 +153,10 @@ func (h *hotspots) accuse(now clock.Time, trait uint64, v visit) *suspect {
 	}
 	s.last = now
 	s.again++
-	proven := s.rising(v) || !slices.Contains(v.url.Details, trait)
+	if v.aborted {
+		s.aborted++
+	}
+	proven := s.rising(v) || s.aborted >= leastRisers || !slices.Contains(v.url.Details, trait)
 	if s.line != nil || !proven || now.Sub(s.first) < probation {
 		return nil
 	}
@@ -157,11 +165,43 @@ func (h *hotspots) accuse(now clock.Time, trait uint64, v visit) *suspect {
 
 func (s *suspect) newLine(now clock.Time, v visit, common *window) *line {
 	// What got through the queue stands in for the usual rate. The last is left out, since it ended the count.
-	rate := float64(s.again-1) / now.Sub(s.first).Seconds()
+	rate := float64(max(s.again-s.aborted-1, 0)) / now.Sub(s.first).Seconds()
 	until := now.Add(limitLasts + 2*v.queued)
 	return &line{hotspot: true, tightUntil: until, calmUntil: until, window: window{
 		queued: v.queued, ahead: 1, heardAt: now, rate: rate, work: common.work, usual: common.usual, samples: 1,
 	}}
+}
+
+// takeCensus learns from a request that went through the common line while others waited there.
+func (h *hotspots) takeCensus(now clock.Time, v visit, common *line) {
+	if h.census == nil {
+		h.census = new(census)
+	}
+	blamed := h.census.count(now, v, &common.window)
+	if len(blamed) == 0 {
+		return
+	}
+	h.census, h.until = nil, max(h.until, now.Add(traitRetention))
+	hot := &line{gate: common.gate, priority: common.priority, hotspot: true, tightUntil: common.tightUntil, calmUntil: common.calmUntil, window: common.window}
+	for _, trait := range blamed {
+		h.makeRoom(now)
+		h.suspects[trait] = &suspect{first: now, last: now, line: hot}
+	}
+	h.moveWaiters(now, common)
+}
+
+// moveWaiters takes a new hot spot's requests out of the common line, which would otherwise start them all once its own queue had gone.
+func (h *hotspots) moveWaiters(now clock.Time, common *line) {
+	for r := range probed {
+		for e := common.waiting[r].Front(); e != nil; {
+			t := e.Value.(*Ticket)
+			e = e.Next()
+			if hot := h.find(now, t.URL); hot != nil {
+				hot.gate, hot.priority = common.gate, common.priority
+				hot.add(common.remove(t))
+			}
+		}
+	}
 }
 
 // makeRoom drops the traits that were seen once, such as IDs, and if that is not enough, others.

@@ -86,7 +86,7 @@ func TestSuspectsAreBoundedAndForgotten(t *testing.T) {
 		if i > 10*maxSuspects {
 			query += "&batch=" + strconv.Itoa(i/2)
 		}
-		h.observe(now, visit{URL{Path: "/price", Query: query + "&key=7"}, now.Add(-2 * time.Second), 2 * time.Second}, timeout, new(window))
+		h.observe(now, visit{URL{Path: "/price", Query: query + "&key=7"}, now.Add(-2 * time.Second), 2 * time.Second, false}, timeout, new(window))
 		if len(h.suspects) > maxSuspects {
 			t.Fatalf("there are %d suspects", len(h.suspects))
 		}

@@ -68,8 +68,16 @@ type URL struct {
 	Details []uint64
 }
 
-// WantsDetails reports whether some requests have lately met a queue that others did not.
-func (l *Limiter) WantsDetails(now clock.Time) bool { return now < l.hotspots.until }
+// WantsDetails reports whether some requests have lately met a queue that others did not, or one key may be why they wait.
+func (l *Limiter) WantsDetails(now clock.Time) bool {
+	return now < l.hotspots.until || l.takesCensus(now)
+}
+
+// takesCensus is false on a machine that is short of CPU, where all requests meet the queue.
+func (l *Limiter) takesCensus(now clock.Time) bool {
+	c := &l.common
+	return c.waiters > 0 && !c.gate.shared.lasts(now)
+}
 
 // WantsCaller reports whether the route may be limited, so that it matters who sent a request.
 func (l *Limiter) WantsCaller(now clock.Time) bool {
@@ -83,6 +91,8 @@ type Ticket struct {
 	// Caller is a hash of who sent it, and Retries is how often it has been sent before. They are needed only while the limiter WantsCaller.
 	Caller  uint64
 	Retries int
+	// Aborted says that its transaction was, as after the longest wait for a lock. It is set before Observe.
+	Aborted bool
 
 	line             *line
 	rank             rank
@@ -127,8 +137,12 @@ func (l *Limiter) Observe(now clock.Time, t *Ticket, queued, timeout time.Durati
 	l.reading.Requests++
 	l.reading.Queued += queued
 	t.line.observe(now, t, queued, timeout)
-	if t.line == &l.common {
-		l.hotspots.observe(now, visit{t.URL, t.started, queued}, timeout, &l.common.window)
+	if t.line != &l.common {
+		return
+	}
+	v := visit{t.URL, t.started, queued, t.Aborted}
+	if l.hotspots.observe(now, v, timeout, &l.common.window); l.takesCensus(now) && l.hotspots.find(now, t.URL) == nil {
+		l.hotspots.takeCensus(now, v, &l.common)
 	}
 }
 

@@ -137,11 +137,18 @@ func (l *line) join(now clock.Time, t *Ticket) bool {
 	case t.expires <= now, l.shut && now >= l.gate.patientUntil:
 		return false
 	}
-	t.place = l.waiting[t.rank].PushBack(t)
+	l.add(t)
+	return true
+}
+
+func (l *line) add(t *Ticket) {
+	if l.callers == nil {
+		l.callers = new(callers)
+	}
+	t.line, t.place = l, l.waiting[t.rank].PushBack(t)
 	if l.waiters++; l.waiters == 1 {
 		l.gate.addLine(l)
 	}
-	return true
 }
 
 func (l *line) remove(t *Ticket) *Ticket {

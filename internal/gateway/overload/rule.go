@@ -127,8 +127,10 @@ func (l *line) observe(now clock.Time, t *Ticket, queued, timeout time.Duration)
 	} else if !l.flight.counts(t.started) && l.promptStart > t.started.Add(longQueue) {
 		return // It was stuck while later ones got through.
 	}
-	// A rate is usual if it met no queue, or has kept the line level for long.
-	if level := now.Sub(l.lastShort) > LongestWait && l.waiters > 0 && !l.sheds(now); t.rate > 0 && (level || queued < w.usual+w.excused+shortQueue) {
+	// A rate is usual if it met no queue, or has kept the line level for long. Aborts keep a key's line level at any rate.
+	if l.hotspot && t.Aborted && queued > longQueue {
+		w.rate -= w.rate / workSamples
+	} else if level := now.Sub(l.lastShort) > LongestWait && l.waiters > 0 && !l.sheds(now); t.rate > 0 && (level || queued < w.usual+w.excused+shortQueue) {
 		w.rate += (t.rate - w.rate) * max(min(now.Sub(w.heardAt).Seconds(), 1), 1/float64(1+w.samples*w.samples))
 	}
 	if queued < w.usual+shortQueue && l.waiters == 0 {
