@@ -104,8 +104,8 @@ func (m *mover) handOver(ctx context.Context) error {
 	if err == nil && !progress.Granted && shard.Copying(progress.Cursor) {
 		progress, err = m.copyRows(ctx, progress.Cursor)
 	}
-	for err == nil && !progress.Granted {
-		progress, err = m.catchUp(ctx, progress.Cursor)
+	for chase := new(shard.Chase); err == nil && !progress.Granted; {
+		progress, err = m.catchUp(ctx, progress.Cursor, chase)
 	}
 	if err != nil {
 		return err
@@ -152,25 +152,25 @@ func (m *mover) copyRows(ctx context.Context, cursor []byte) (progress kv.Progre
 	return m.send(ctx, page)
 }
 
-// catchUp sends a page of the log, and releases the slots if that was all of it.
-func (m *mover) catchUp(ctx context.Context, cursor []byte) (kv.Progress, error) {
-	page, caughtUp, err := m.readPage(ctx, cursor)
+// catchUp sends a page of the log, and releases the slots if that ends the chase.
+func (m *mover) catchUp(ctx context.Context, cursor []byte, chase *shard.Chase) (kv.Progress, error) {
+	page, pagesLeft, err := m.readPage(ctx, cursor)
 	if err != nil {
 		return kv.Progress{}, err
 	}
 	progress, err := m.send(ctx, page)
-	if err == nil && caughtUp && !page.Grant {
+	if err == nil && chase.Over(pagesLeft) && !page.Grant {
 		err = m.change(ctx, func(b *shard.Batch) { b.Release(m.move, progress) })
 	}
 	return progress, err
 }
 
-func (m *mover) readPage(ctx context.Context, cursor []byte) (page kv.Transfer, caughtUp bool, err error) {
+func (m *mover) readPage(ctx context.Context, cursor []byte) (page kv.Transfer, pagesLeft int, err error) {
 	err = m.viewRecords(ctx, nil, func(v *shard.View) {
 		if v.Move() != m.move || v.Granted(m.move) != nil {
 			return
 		}
-		page, caughtUp = v.Transfer(cursor, m.smallPages)
+		page, pagesLeft = v.Transfer(cursor, m.smallPages)
 		for size := len(page.Rows); shard.Copying(endOf(page)) && size < callBytes && len(page.Following) < pagesPerCall-1; {
 			next, _ := v.Transfer(endOf(page), m.smallPages)
 			page.Following, size = append(page.Following, next), size+len(next.Rows)
@@ -179,7 +179,7 @@ func (m *mover) readPage(ctx context.Context, cursor []byte) (page kv.Transfer, 
 	if err == nil && page.Move != m.move {
 		err = errOvertaken
 	}
-	return page, caughtUp, err
+	return page, pagesLeft, err
 }
 
 // copyTime returns how long a page and those that follow it take at full speed.

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -14,7 +15,7 @@ import (
 //
 //  1. The giver starts to log the keys that change in the span, and goes on serving it.
 //  2. The taker drops what an earlier attempt left, and takes the rows, page by page.
-//  3. It takes the rows of the logged keys, until one page has them all.
+//  3. It takes the rows of the logged keys, until one page has them all, or a few pages always would.
 //  4. The giver releases the span. Nobody owns it, so clients wait.
 //  5. The taker takes the rest of the log with the grant, which makes it the owner.
 //  6. The giver drops its rows.
@@ -35,6 +36,8 @@ const (
 	fetchedRows    = 32
 	// loggedRows is how much of the log a page may cover. A hot key is in it many times.
 	loggedRows = 16 * transferRows
+	// Clients may have to wait for lastPages of the log, if busy records fill them again as fast as they are sent.
+	lastPages = 16
 	// The giver releases a span once the taker's clock lags by no more than lagWaited. Beyond lagMadeUp it starts again.
 	lagWaited millis = 15
 	lagMadeUp millis = 10_000
@@ -93,19 +96,30 @@ func Opening(move kv.Move) kv.Transfer { return kv.Transfer{Move: move, To: []by
 // Copying reports whether a cursor has yet to reach the log.
 func Copying(cursor []byte) bool { return strings.HasPrefix(string(cursor), recordTag) }
 
-// Transfer returns the page at a cursor of the shard's Move, and whether it reaches the end of the log.
-func (v *View) Transfer(cursor []byte, small bool) (page kv.Transfer, caughtUp bool) {
-	s := &v.settings
+// Transfer returns the page at a cursor of the shard's Move, and about how many pages of the log follow it.
+func (v *View) Transfer(cursor []byte, small bool) (page kv.Transfer, pagesLeft int) {
+	s, pagesLeft := &v.settings, math.MaxInt
 	page = kv.Transfer{Move: v.Move(), From: cursor, Time: v.now(), Calendar: v.head.calendar.date, Revision: v.head.revision, Floor: s.floor, Fenced: s.fenced}
 	if Copying(cursor) {
 		v.packRows(&page, small)
 	} else {
-		caughtUp = v.packChanges(&page)
+		pagesLeft = v.packChanges(&page)
 	}
 	if s.leaving == page.Move.Span {
-		page.Released, page.Grant = s.out.released, caughtUp
+		page.Released, page.Grant = s.out.released, pagesLeft == 0
 	}
-	return page, caughtUp
+	return page, pagesLeft
+}
+
+// A Chase follows the pages of a move's log.
+type Chase struct{ near int }
+
+// Over is told how many pages follow each one, and reports whether it is time for Release.
+func (c *Chase) Over(pagesLeft int) bool {
+	if c.near++; pagesLeft > lastPages {
+		c.near = 0
+	}
+	return pagesLeft == 0 || c.near > 2*lastPages
 }
 
 func (v *View) packRows(page *kv.Transfer, small bool) {
@@ -132,26 +146,33 @@ func (v *View) packRows(page *kv.Transfer, small bool) {
 	}
 }
 
-func (v *View) packChanges(page *kv.Transfer) (caughtUp bool) {
-	page.To = page.From
-	log, seen := v.scan(string(page.From), after(changeTag), loggedRows), map[string]bool{}
-	for entries := range slices.Chunk(log, fetchedRows) {
-		var keys []string
-		for _, entry := range entries {
-			keys = append(keys, string(entry.Value))
-		}
-		v.fetch(slices.Clone(keys))
-		for i, key := range keys {
-			if len(page.Rows) >= transferBytes || len(seen) == transferRows {
-				return false
-			}
-			if !seen[key] {
-				v.pack(page, []engine.Row{{Key: key, Value: v.row(key)}})
-			}
-			seen[key], page.To = true, []byte(entries[i].Key+"\x00")
-		}
+// packChanges sends a row only for the last of its key's entries, so a record costs no more for being written often.
+func (v *View) packChanges(page *kv.Transfer) (pagesLeft int) {
+	log, last := v.scan(string(page.From), after(changeTag), loggedRows), map[string]string{}
+	if page.To = page.From; len(log) == 0 {
+		return 0
 	}
-	return len(log) == 0 || len(v.scan(string(page.To), after(changeTag), 1)) == 0
+	for _, entry := range log {
+		last[string(entry.Value)] = entry.Key
+	}
+	log = slices.DeleteFunc(log, func(entry engine.Row) bool { return last[string(entry.Value)] != entry.Key })
+	packed := 0
+	for ; packed < min(len(log), transferRows) && len(page.Rows) < transferBytes; packed++ {
+		if packed%fetchedRows == 0 {
+			var keys []string
+			for _, entry := range log[packed:min(packed+fetchedRows, len(log))] {
+				keys = append(keys, string(entry.Value))
+			}
+			v.fetch(keys)
+		}
+		key := string(log[packed].Value)
+		v.pack(page, []engine.Row{{Key: key, Value: v.row(key)}})
+		page.To = []byte(log[packed].Key + "\x00")
+	}
+	if len(v.scan(log[len(log)-1].Key+"\x00", after(changeTag), 1)) > 0 {
+		return math.MaxInt
+	}
+	return (len(log) - 1) / packed
 }
 
 // pack adds rows to a page until it is full, and returns how many. A row that names a time on

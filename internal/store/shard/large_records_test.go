@@ -48,31 +48,40 @@ func TestABurstOfLargeWritesCostsAFollowerNoScan(t *testing.T) {
 	knownbug.Expect(t, "burst-of-large-writes-reloads-copied-table", wrong)
 }
 
-// The record is written twice for each page that is sent.
+// Each record is written twice for each page that is sent.
 func TestTheMoveOfABusyLargeRecordEnds(t *testing.T) {
 	const pages = 100
-	ends := func(size int) bool {
-		p, key := newPair(t), kv.Pin("@s", shuttled.From, "busy")
+	for _, c := range []struct{ records, size int }{{1, 200_000}, {1, 300_000}, {5, 300_000}, {20, 50_000}} {
+		p, written := newPair(t), map[kv.Key][]byte{}
 		giver := p.shards[p.m.Owner(shuttled.From)]
-		p.mustWrite(t, key, make([]byte, size))
+		write := func(fill int) {
+			for n := range c.records {
+				w := kv.Write{Key: kv.Pin("@s", shuttled.From, fmt.Sprint(n)), Always: true, Value: bytes.Repeat([]byte{byte(fill)}, c.size)}
+				if p.write(w).Status == kv.OK { // It is refused while nobody owns the slot.
+					written[w.Key] = w.Value
+				}
+			}
+		}
+		write(0)
 		p.turnAround()
 		m := &mover{from: giver, shards: p.shards}
 		for sent := 0; NewView(giver, nil).Giving() && sent < pages; {
 			if m.advance(); len(m.sent) > 0 {
 				sent, m.sent = sent+1, nil
-				for i := range 2 { // These may be refused, as while nobody owns the slot.
-					p.write(kv.Write{Key: key, Value: bytes.Repeat([]byte{byte(2*sent + i)}, size)})
+				if NewView(giver, nil).serves(shuttled.From) {
+					write(2 * sent)
+					write(2*sent + 1)
 				}
 			}
 		}
-		return !NewView(giver, nil).Giving()
+		if NewView(giver, nil).Giving() {
+			t.Fatalf("the move of %+v has not ended after %d pages", c, pages)
+		}
+		taker := NewView(p.shards[p.m.Owner(shuttled.From)], nil)
+		for key, want := range written {
+			if got := taker.Get(&kv.Request{Write: kv.Write{Key: key}}); len(written) != c.records || !bytes.Equal(got.Value, want) {
+				t.Errorf("after the move of %+v, %v lacks its last write", c, key)
+			}
+		}
 	}
-	if !ends(200_000) {
-		t.Fatal("the move of a record that is smaller than a page does not end")
-	}
-	var wrong error
-	if !ends(300_000) {
-		wrong = fmt.Errorf("the move of one record has not ended after %d pages", pages)
-	}
-	knownbug.Expect(t, "hot-large-record-never-moves", wrong)
 }

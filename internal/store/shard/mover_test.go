@@ -12,6 +12,7 @@ type mover struct {
 	shards []*table
 	next   func()
 	sent   []kv.Transfer
+	chase  Chase
 }
 
 func (tb *table) dropAll(spans []kv.Span) {
@@ -84,9 +85,9 @@ func (m *mover) send(page kv.Transfer, caughtUp bool) {
 
 func (m *mover) read(move kv.Move, cursor []byte) {
 	if v := NewView(m.from, nil); v.Move() == move && v.Granted(move) == nil {
-		page, caughtUp := v.Transfer(cursor, false)
+		page, pagesLeft := v.Transfer(cursor, false)
 		m.from.check(v.Err())
-		m.next = func() { m.send(page, caughtUp) }
+		m.next = func() { m.send(page, m.chase.Over(pagesLeft)) }
 	}
 }
 
