@@ -8,6 +8,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/notice"
+	"github.com/placewell/placewell/internal/manager/rollout"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/walk"
 )
@@ -16,7 +17,7 @@ import (
 func (k *Keeper) expire() {
 	var walks sync.WaitGroup
 	defer walks.Wait()
-	running := map[walk.Expiry]context.CancelFunc{}
+	running, starts := map[walk.Expiry]context.CancelFunc{}, walk.NewStarts()
 	for !k.logIsCurrent() && sleep.For(k.ctx, lookEvery/10) {
 		continue
 	}
@@ -26,35 +27,49 @@ func (k *Keeper) expire() {
 			wanted = nil
 		}
 		for e, stop := range running {
-			if !slices.Contains(wanted, e) {
+			if !wanted[e] {
 				stop()
 				delete(running, e)
 			}
 		}
-		for _, e := range wanted {
+		for e := range wanted {
 			if running[e] == nil {
 				ctx, stop := context.WithCancel(leading)
 				running[e] = stop
-				walks.Go(func() { k.runExpiry(ctx, e) })
+				walks.Go(func() { k.runExpiry(ctx, e, starts) })
 			}
 		}
 	}
 }
 
+// knownExpiries are those of one state of the managers. Working them out takes long beside many tables, and every page needs them.
+type knownExpiries struct {
+	mu    sync.Mutex
+	state *rollout.State
+	all   map[walk.Expiry]bool
+}
+
 // expiries returns none while restored managers may have forgotten that one was made longer.
 // Each names the serving version, so the shards refuse it if they have seen a later one serve alone.
-func (k *Keeper) expiries() (expiries []walk.Expiry) {
+func (k *Keeper) expiries() map[walk.Expiry]bool {
 	state := k.leader.Rollouts()
 	if state.Restored || k.shards.Load() == nil {
 		return nil
 	}
+	known := &k.knownExpiries
+	known.mu.Lock()
+	defer known.mu.Unlock()
+	if known.state == state {
+		return known.all
+	}
+	known.state, known.all = state, map[walk.Expiry]bool{}
 	// A version that is starting may be cut to while a chore is on its way.
 	ahead := withNextExpiries(state).Data
 	ahead.Histories = ahead.PromisedHistories()
 	for table, keepFor := range ahead.Expiries() {
-		expiries = append(expiries, walk.Expiry{Table: table, KeepFor: keepFor, Version: state.Serving.Version})
+		known.all[walk.Expiry{Table: table, KeepFor: keepFor, Version: state.Serving.Version}] = true
 	}
-	return expiries
+	return known.all
 }
 
 // logIsCurrent reports whether some shard has answered, and none knows of a later deploy than the log does.
@@ -75,7 +90,7 @@ func (s confirmedStore) Tend(ctx context.Context, chore kv.Chore) (kv.Page, erro
 	if err := s.keeper.leader.Confirm(ctx); err != nil {
 		return kv.Page{}, err
 	}
-	if !slices.Contains(s.keeper.expiries(), s.expiry) {
+	if !s.keeper.expiries()[s.expiry] {
 		return kv.Page{}, errExpiryEnded
 	}
 	return s.Store.Tend(ctx, chore)
@@ -83,10 +98,10 @@ func (s confirmedStore) Tend(ctx context.Context, chore kv.Chore) (kv.Page, erro
 
 var errExpiryEnded = errors.New("the table's expiry has changed")
 
-func (k *Keeper) runExpiry(ctx context.Context, e walk.Expiry) {
+func (k *Keeper) runExpiry(ctx context.Context, e walk.Expiry, starts walk.Starts) {
 	board, subject := k.leader.Notices, notice.Subject{Kind: "expiry_failing", Job: "expiry of " + e.Table}
 	defer board.Clear(subject)
-	e.Run(ctx, confirmedStore{k.client, k, e}, func(err error) {
+	e.Run(ctx, confirmedStore{k.client, k, e}, starts, func(err error) {
 		if err == nil || errors.Is(err, errExpiryEnded) {
 			board.Clear(subject)
 		} else {

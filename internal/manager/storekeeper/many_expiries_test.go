@@ -12,7 +12,6 @@ import (
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/memory"
 	"github.com/placewell/placewell/internal/store/walk"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 // Every table has a walk of its own, so what a page costs for each other table is paid quadratically. Allocations stand for that work.
@@ -28,9 +27,7 @@ func TestAPageOfExpiryCostsNoMoreBesideManyTables(t *testing.T) {
 		chore := kv.Chore{KeepFor: time.Minute, Now: kv.InstantOf(time.Now()), Page: kv.Page{Next: kv.Listing{From: kv.Key{Space: "table0"}}}}
 		return testing.AllocsPerRun(5, func() { must.Have(store.Tend(t.Context(), chore))(t) })
 	}
-	var wrong error
 	if few, many := cost(10), cost(1000); many > 4*few {
-		wrong = fmt.Errorf("a page makes %.0f allocations beside 1,000 tables, and %.0f beside 10", many, few)
+		t.Errorf("a page makes %.0f allocations beside 1,000 tables, and %.0f beside 10", many, few)
 	}
-	knownbug.Expect(t, "many-expiring-tables-depose-managers", wrong)
 }

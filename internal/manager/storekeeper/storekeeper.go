@@ -105,7 +105,8 @@ type Keeper struct {
 	tasks   atomic.Value
 	lookout taskLookout
 
-	backup backupState
+	knownExpiries knownExpiries
+	backup        backupState
 }
 
 // New returns a Keeper of the logged map, which may be nil, for the term that ends with ctx.

@@ -35,10 +35,35 @@ func (e Expiry) pass(ctx context.Context, store kv.Store, space string) error {
 	})
 }
 
+// A pass begins startEvery after the last one of any table has ended, or has run for longPass. So the passes over
+// small tables come one at a time, however many those are, and no large table holds up another.
+const startEvery, longPass = 20 * time.Millisecond, 250 * time.Millisecond
+
+// Starts are the turns in which the passes of several tables begin.
+type Starts chan struct{}
+
+// NewStarts returns those of one store.
+func NewStarts() Starts { return make(Starts, 1) }
+
+func (s Starts) inTurn(ctx context.Context, pass func() error) error {
+	select {
+	case s <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	next := time.AfterFunc(longPass, func() { <-s })
+	defer func() {
+		if next.Stop() {
+			next.Reset(startEvery)
+		}
+	}()
+	return pass()
+}
+
 // Run makes passes until ctx ends, and reports how each one went.
-func (e Expiry) Run(ctx context.Context, store kv.Store, report func(error)) {
+func (e Expiry) Run(ctx context.Context, store kv.Store, starts Starts, report func(error)) {
 	for rest := time.Second; sleep.For(ctx, rest); {
-		err := e.Pass(ctx, store)
+		err := starts.inTurn(ctx, func() error { return e.Pass(ctx, store) })
 		rest = min(max(e.KeepFor/100, time.Second), 6*time.Hour)
 		if err != nil {
 			rest = min(rest, kv.RetryTimeout)
@@ -53,8 +78,9 @@ func (e Expiry) Run(ctx context.Context, store kv.Store, report func(error)) {
 func StartExpiries(store kv.Store, keepFor map[string]time.Duration) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
+	starts := NewStarts()
 	for table, d := range keepFor {
-		running.Go(func() { Expiry{Table: table, KeepFor: d}.Run(ctx, store, func(error) {}) })
+		running.Go(func() { Expiry{Table: table, KeepFor: d}.Run(ctx, store, starts, func(error) {}) })
 	}
 	return func() {
 		cancel()
