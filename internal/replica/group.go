@@ -56,6 +56,7 @@ type Group struct {
 	hasIncoming atomic.Bool   // part of a copy may be on disk
 	fetched     atomic.Uint64 // bytes of copies
 	shortage    atomic.Pointer[shortage]
+	toCompact   atomic.Pointer[[2][]byte]
 	exports     exports
 	tail        tail
 

@@ -20,6 +20,8 @@ import (
 const (
 	// maxQueued is how many reads, and how many writes, may wait for a batch.
 	maxQueued = 1 << 16
+	// Only a write that finishes other work is taken once crowdedAt wait, or if it is large and rpc.HeldBytes is over maxHeld.
+	crowdedAt, largeWrite, maxHeld = maxQueued * 3 / 4, 64 << 10, 192 << 20
 	// maxBatch is the most requests in one transaction.
 	maxBatch = 2048
 	// In the long run, batches of writes are up to batchEvery apart, and so are each
@@ -43,7 +45,6 @@ func (s *server) transactionLimit() time.Duration {
 }
 
 var (
-	errBusy    = outcome.Refused("%d requests are waiting for the shard", maxQueued)
 	errClosing = outcome.Refused("the server is closing")
 	errGone    = outcome.Refused("the caller had given up")
 )
@@ -77,6 +78,14 @@ type job struct {
 var spareJobs = sync.Pool{New: func() any { return new(job) }}
 
 func (j *job) end(err error) { endAll([]*job{j}, err) }
+
+// endIfGone ends j if its caller has given up, and reports whether it did.
+func (j *job) endIfGone() (gone bool) {
+	if gone = j.ctx.Err() != nil; gone {
+		j.end(errGone)
+	}
+	return gone
+}
 
 func endAll(jobs []*job, err error) {
 	var replies rpc.Replies
@@ -116,7 +125,7 @@ func (q queue) add(j *job) {
 	select {
 	case q <- j:
 	default:
-		j.end(errBusy)
+		j.end(kv.ErrBusy)
 	}
 }
 
@@ -148,7 +157,7 @@ func requestsOf(jobs []*job) []*kv.Request {
 func mayFit(jobs []*job) []*job {
 	size := 0
 	for i, j := range jobs {
-		if size += len(j.request.Value); size > engine.MaxChanges {
+		if size += len(j.request.Value); size > engine.MaxChanges && i > 0 {
 			return jobs[:i]
 		}
 	}
@@ -160,38 +169,10 @@ func refusal(err error) error {
 	if err == nil || errors.Is(err, outcome.ErrRefused) {
 		return err
 	}
-	return outcome.Refused("%s", err.Error())
-}
-
-// runReads answers reads until ctx ends. They do not wait for the disk, or for writes.
-func (s *server) runReads(ctx context.Context) {
-	for bucket := (pace.Bucket{Every: batchEvery, Burst: batchBurst}); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case first := <-s.reads:
-			time.Sleep(bucket.Wait(time.Now()))
-			began, jobs := time.Now(), s.reads.take([]*job{first}, s.readLimit.get())
-			var mark kv.Mark
-			err := s.viewRecords(ctx, requestsOf(jobs), func(v *shard.View) {
-				mark = v.MarkForClients()
-				for _, j := range jobs {
-					if j.ctx.Err() != nil {
-						j.err = errGone
-					} else if j.err = checkShard(j.ctx, v); j.err == nil {
-						j.answer, j.mark = v.Get(&j.request), mark
-					}
-				}
-			})
-			if err == nil {
-				s.history.told.keep(mark)
-			}
-			bucket.SpendUnlessLone(began, len(jobs)+len(s.reads) == 1)
-			s.read.add(jobs, began, err)
-			s.readLimit.note(len(jobs), time.Since(began), err != nil)
-			endAll(slices.DeleteFunc(jobs, s.lockWaits.takeRead), err)
-		}
+	if errors.Is(err, engine.ErrTooLarge) {
+		return outcome.Refused("%w", engine.ErrTooLarge)
 	}
+	return outcome.Refused("%s", err.Error())
 }
 
 // runWrites runs one batch after another until ctx ends.
@@ -230,7 +211,7 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 	known := s.history.evidence()
 	txn, err := s.begin(ctx)
 	began := time.Now()
-	jobs = s.writes.take(jobs, s.writeLimit.get())
+	jobs = slices.DeleteFunc(s.writes.take(jobs, s.writeLimit.get()), (*job).endIfGone)
 	if err != nil {
 		cancel()
 		s.written.add(jobs, began, err)
@@ -238,7 +219,12 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 		return nil, false
 	}
 	present := int64(clock.Now())
-	batch := shard.NewBatch(txn, requestsOf(mayFit(jobs)))
+	ahead := mayFit(jobs[:min(len(jobs), s.writeLimit.get())])
+	batch := shard.NewBatch(txn, requestsOf(ahead))
+	for errors.Is(batch.Err(), engine.ErrTooLarge) {
+		ahead = ahead[:s.writeLimit.cut(len(ahead))]
+		batch = shard.NewBatch(txn, requestsOf(ahead))
+	}
 	if batch.Settings().Map == nil {
 		present = 0 // So a new shard calls the roll, and its servers are connected before one must be answered in time.
 	}
@@ -252,12 +238,12 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 	dated := s.date(work, batch)
 	batch.Reserved = s.lockWaits.isReserved
 	var taken, guessed []*job
-	for left = jobs; len(left) > 0 && batch.Room(); left = left[1:] {
+	answered := 0 // bytes
+	for left = jobs; len(left) > len(jobs)-len(ahead) && batch.Room() && answered < maxAnswerBytes; left = left[1:] {
 		j := left[0]
 		batch.After(j.request.Instant)
 		switch misdirected := checkShard(j.ctx, batch.View); {
-		case j.ctx.Err() != nil:
-			j.end(errGone)
+		case j.endIfGone():
 		case j.request.Late():
 			j.end(kv.ErrLate)
 		case misdirected != nil:
@@ -271,6 +257,7 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 			j.end(errEmpty) // A verdict would leave rows in a table that an operator may be about to load.
 		default:
 			s.lockWaits.answer(j, batch)
+			answered += len(j.answer.Value)
 			if j.answer.Status == kv.Blocked && !j.request.NeedsVerdict() {
 				batch.Transacted = true
 				s.lockWaits.add(work, j)
@@ -284,7 +271,7 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 	}
 	s.agree(work, batch, dated)
 	changes, idle, err := batch.Finish()
-	s.writeLimit.note(len(jobs), time.Since(began), err != nil)
+	s.writeLimit.note(len(ahead), batch.Fetched, time.Since(began), err != nil)
 	s.witness(batch.View)
 	ended := s.noteTransactions(batch)
 	s.guessed.Add(int64(len(guessed)))

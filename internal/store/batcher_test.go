@@ -79,7 +79,7 @@ func TestABatchThatCannotReadItsRecordsInTimeIsFollowedBySmallerOnes(t *testing.
 			t.Error("the writes that were sent again have failed again")
 		}
 		for range 10 {
-			s.writeLimit.note(s.writeLimit.get(), time.Millisecond, false)
+			s.writeLimit.note(s.writeLimit.get(), 0, time.Millisecond, false)
 		}
 		if got := s.writeLimit.get(); got != maxBatch {
 			t.Errorf("after quick batches, the limit is %d", got)

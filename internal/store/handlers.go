@@ -94,8 +94,9 @@ func (s *server) operate(call rpc.Taken) bool {
 	case err != nil:
 		j.end(refusal(err))
 	case op == kv.OpGet:
-		j.reads = true
-		s.reads.add(j)
+		s.addRead(j)
+	case (len(s.writes) >= crowdedAt || len(request) >= largeWrite && rpc.HeldBytes() > maxHeld) && !j.request.Finishes():
+		j.end(kv.ErrBusy)
 	case j.request.Queue:
 		s.keyTurns.add(j)
 	default:

@@ -34,14 +34,14 @@ func (b *batches) add(jobs []*job, began time.Time, err error) {
 	}
 }
 
-func (b *batches) measure(p metrics.Page, kind string, waiting queue) {
+func (b *batches) measure(p metrics.Page, kind string, waiting int) {
 	p.Counter("store_operations_total", "Operations that reached a batch.", float64(b.operations.Load()), "kind", kind)
 	p.Counter("store_failed_operations_total",
 		"Those whose batch was refused, or had an unknown outcome.", float64(b.failed.Load()), "kind", kind)
 	p.Counter("store_batches_total", "Batches of operations.", float64(b.count.Load()), "kind", kind)
 	p.Counter("store_batch_seconds_total", "The time that they took, replication included.",
 		time.Duration(b.nanoseconds.Load()).Seconds(), "kind", kind)
-	p.Gauge("store_queued_operations", "Operations that wait for a batch.", float64(len(waiting)), "kind", kind)
+	p.Gauge("store_queued_operations", "Operations that wait for a batch.", float64(waiting), "kind", kind)
 }
 
 // arrivals counts calls by what they ask for, which shows the cause of a rise in load.
@@ -75,8 +75,8 @@ func (a *arrivals) measure(p metrics.Page) {
 
 func (s *server) measure(p metrics.Page) {
 	s.arrivals.measure(p)
-	s.read.measure(p, "read", s.reads)
-	s.written.measure(p, "write", s.writes)
+	s.read.measure(p, "read", len(s.reads.queue)+len(s.ranges.queue))
+	s.written.measure(p, "write", len(s.writes))
 	p.Counter("store_guesses_total", "Writes that lost, and were answered without waiting for a commit.", float64(s.guessed.Load()))
 	p.Counter("store_lock_waits_total", "Waits for a transaction's lock, each of at most 0.1 s.", float64(s.lockWaits.count.Load()))
 	p.Counter("store_relayed_total", "Writes that it answered as a follower, ahead of the leader.", float64(s.relay.sent.Load()))

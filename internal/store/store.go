@@ -32,9 +32,6 @@ import (
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
-// readers is how many batches of reads may be under way.
-const readers = 2
-
 // Config describes one shard server. With neither Replicas nor Postgres, it is a spare.
 type Config struct {
 	Listener   net.Listener
@@ -71,9 +68,9 @@ type server struct {
 	engine        engine.Engine
 	peers         *manage.Client // reaches other shards
 	log           *slog.Logger
-	reads, writes queue
+	writes        queue
+	reads, ranges readLane
 	read, written batches
-	readLimit     batchLimit
 	writeLimit    batchLimit
 	guessed       atomic.Int64
 	arrivals      arrivals
@@ -119,8 +116,9 @@ func Run(ctx context.Context, config Config) error {
 	}
 	s := &server{
 		engine: storage, peers: manage.NewClient(config.Dialer, rand.Uint64()), log: config.Logger, relay: relay,
-		reads: make(queue, maxQueued), writes: make(queue, maxQueued), giving: make(chan struct{}, 1),
+		writes: make(queue, maxQueued), giving: make(chan struct{}, 1),
 	}
+	s.reads.queue, s.ranges.queue = make(queue, maxQueued), make(queue, maxQueued)
 	s.keyTurns = keyTurns{submit: s.writes.add, lines: map[kv.Key]*turnQueue{}}
 	s.lockWaits = lockWaits{submit: s.writes.add, unblock: s.unblock, queues: map[kv.Key]*lockQueue{}, reserved: map[kv.Key]reservation{}}
 	s.resolver.due = make(chan struct{}, 1)
@@ -185,7 +183,8 @@ func (s *server) serve(ctx context.Context, listener *rpc.Server, socket net.Lis
 	var loops, others sync.WaitGroup
 	loops.Go(func() { s.runWrites(work) })
 	for range readers {
-		loops.Go(func() { s.runReads(work) })
+		loops.Go(func() { s.runReads(work, &s.reads) })
+		loops.Go(func() { s.runReads(work, &s.ranges) })
 	}
 	others.Go(func() { s.runMover(work) })
 	others.Go(func() { s.runResolver(work) })
@@ -193,6 +192,7 @@ func (s *server) serve(ctx context.Context, listener *rpc.Server, socket net.Lis
 	others.Go(func() { s.relay.run(work) })
 	others.Go(func() { s.runBackups(work) })
 	others.Go(func() { s.runHandOvers(work) })
+	others.Go(func() { s.runRelief(work) })
 	others.Go(func() { s.shortenHearing(work) })
 	broken := make(chan error, 1)
 	others.Go(func() { broken <- listener.Serve(socket) })
@@ -219,7 +219,9 @@ func (s *server) serve(ctx context.Context, listener *rpc.Server, socket net.Lis
 	}()
 	for {
 		select {
-		case j := <-s.reads:
+		case j := <-s.reads.queue:
+			j.end(errClosing)
+		case j := <-s.ranges.queue:
 			j.end(errClosing)
 		case j := <-s.writes:
 			j.end(errClosing)

@@ -2,7 +2,7 @@ package ledger
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"testing"
 	"time"
 
@@ -12,7 +12,6 @@ import (
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/memory"
 	"github.com/placewell/placewell/internal/testing/bubble"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 // A backloggedStore is sound, but has other writes to make until a given time.
@@ -37,12 +36,49 @@ func TestAnAnswerIsStoredAfterABacklogThatEndsWithinItsClaim(t *testing.T) {
 		attempt, _, err := book.Claim(t.Context(), key, Fingerprint{}, timeout)
 		must.Pass(t, err)
 		store.until = time.Now().Add(backlog)
-		err = book.Settle(attempt, 1, []byte("answer"))
+		must.Pass(t, book.Settle(attempt, 1, []byte("answer")))
 		time.Sleep(2 * timeout)
-		var wrong error
 		if verdict := must.Have(book.Look(t.Context(), key, Fingerprint{}))(t); string(verdict.Answer) != "answer" {
-			wrong = fmt.Errorf("a retry gets no answer, though the gateway and the store are well: %w", err)
+			t.Error("a retry gets no answer, though the gateway and the store are well")
 		}
-		knownbug.Expect(t, "burst-of-large-keyed-answers-ends-unknown", wrong)
 	})
+}
+
+// A refusingStore refuses every write until a given time.
+type refusingStore struct {
+	kv.Store
+	until   time.Time
+	refusal error
+}
+
+func (s *refusingStore) Swap(ctx context.Context, w kv.Write) (kv.Record, bool, error) {
+	if time.Now().Before(s.until) {
+		return kv.Record{}, false, s.refusal
+	}
+	return s.Store.Swap(ctx, w)
+}
+
+func TestABusyStoreRefusesAClaimButNeverAnAnswer(t *testing.T) {
+	for _, c := range []struct {
+		refusal error
+		lasts   time.Duration
+		stored  bool
+	}{{kv.ErrBusy, 20 * time.Second, true}, {kv.ErrBusy, time.Hour, false}, {outcome.ErrRefused, 20 * time.Second, false}} {
+		bubble.Test(t, func(t *testing.T) {
+			store := &refusingStore{Store: memory.New(), refusal: c.refusal}
+			book := New(store, Retention{})
+			defer book.Close()
+			attempt, _, err := book.Claim(t.Context(), Key("", "first"), Fingerprint{}, 30*time.Second)
+			must.Pass(t, err)
+			store.until = time.Now().Add(c.lasts)
+			_, _, err = book.Claim(t.Context(), Key("", "second"), Fingerprint{}, 30*time.Second)
+			if !errors.Is(err, outcome.ErrRefused) || errors.Is(err, kv.ErrBusy) != errors.Is(c.refusal, kv.ErrBusy) {
+				t.Errorf("%+v: a claim ended with %v", c, err)
+			}
+			err = book.Settle(attempt, 1, []byte("answer"))
+			if (err == nil) != c.stored || errors.Is(err, outcome.ErrRefused) || errors.Is(err, kv.ErrBusy) {
+				t.Errorf("%+v: an answer ended with %v", c, err)
+			}
+		})
+	}
 }

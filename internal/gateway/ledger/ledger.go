@@ -136,6 +136,9 @@ func (l *Ledger) ClaimFor(ctx context.Context, a *Attempt) (*Attempt, Verdict, e
 	}
 	if err != nil {
 		l.Release(a)
+		if errors.Is(err, kv.ErrBusy) {
+			return nil, Verdict{}, kv.ErrBusy
+		}
 		return nil, Verdict{}, outcome.Refused("claim the idempotency key: %s", err.Error())
 	}
 	return a, a.verdict, nil
@@ -170,8 +173,9 @@ func (l *Ledger) Settle(a *Attempt, version uint64, answer []byte, links ...Dige
 	if len(answer) > MaxAnswer {
 		answer = nil
 	}
+	limit := max(storeRetryTimeout, time.Duration(a.goal.number)) // A store that is only busy gets as long as the claim did.
 	a.settle(version, answer, links...)
-	if err := l.writeUntilDecided(&l.life, a, storeRetryTimeout); err != nil {
+	if err := l.writeUntilDecided(&l.life, a, limit); err != nil {
 		return outcome.Unknown("store the answer: %s", err.Error())
 	}
 	if !a.reached {
@@ -249,11 +253,12 @@ func newBackoff() sleep.Backoff {
 	return sleep.Backoff{First: 5 * time.Millisecond, Longest: time.Second}
 }
 
-// writeUntilDecided writes until the attempt's goal is decided, or limit has passed.
+// writeUntilDecided writes until the attempt's goal is decided, or limit has passed. An answer is given up sooner if the store fails.
 func (l *Ledger) writeUntilDecided(parent context.Context, a *Attempt, limit time.Duration) error {
 	ctx := l.newWriteContext(parent, limit)
 	defer ctx.finish()
 	backoff := newBackoff()
+	deadline, _ := ctx.Deadline()
 	for {
 		r, won, err := a.write(ctx, l.store)
 		switch {
@@ -262,6 +267,8 @@ func (l *Ledger) writeUntilDecided(parent context.Context, a *Attempt, limit tim
 		case err == nil:
 			continue
 		case errors.Is(err, kv.ErrInvalid), errors.Is(err, outcome.ErrRefused) && !a.placed:
+			return err
+		case a.goal.state == settled && !errors.Is(err, kv.ErrBusy) && limit-time.Until(deadline) >= storeRetryTimeout:
 			return err
 		}
 		if !sleep.For(ctx, backoff.Next()) {

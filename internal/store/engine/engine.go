@@ -6,6 +6,7 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/placewell/placewell/internal/store/kv"
@@ -50,6 +51,18 @@ type Reader interface {
 	// Range returns, in order, the first rows with from <= key < to. It stops
 	// after the given number of rows, or once their values have the given size.
 	Range(from, to string, rows, bytes int) ([]Row, error)
+}
+
+// MaxAhead is about the most bytes that are read ahead for one batch.
+const MaxAhead = 16 << 20
+
+// ErrTooLarge says that the values of some keys have over MaxAhead bytes.
+var ErrTooLarge = errors.New("the rows are too large to read at once")
+
+// An AheadReader is a Reader that has to copy the values which it returns.
+type AheadReader interface {
+	// GetAhead is Get, but may give up with ErrTooLarge, after which the reader can still be used.
+	GetAhead(keys []string) ([][]byte, error)
 }
 
 // A ClockReader is the Reader of a View or a Txn.

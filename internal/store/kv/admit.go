@@ -11,7 +11,7 @@ import (
 )
 
 // While a shard has a standing queue, its clients pace the work that has not begun, and never that which finishes other work.
-// The shard itself refuses nothing, since a refusal would cost it as many packets as the write. All its clients see
+// The shard itself refuses only what it has no memory for, since a refusal would cost it as many packets as the write. All its clients see
 // the same queue, so they need no agreement. Priority is only a different aim: a lower one has stopped before a higher one is paced.
 
 // A Priority is that of a route, as in control.Route, or else Background.
@@ -50,7 +50,7 @@ const (
 	usualTime = 2 * time.Second
 )
 
-// ErrBusy refuses work that has not begun, since its shard has a long queue.
+// ErrBusy refuses work that has not begun, since its shard has a long queue. No error whose outcome is unknown matches it.
 var ErrBusy = outcome.Refused("the shard of the store has a long queue")
 
 // An Admitter is a Store that paces new work.
@@ -119,6 +119,9 @@ func (c *Client) Reserve(slot int, p Priority, limit time.Duration) (wait time.D
 		return 0, true
 	}
 	l, now := r.links[r.shardOf(slot)], time.Now()
+	if l.crowding.lasts(now) {
+		return min(limit, proofTime), false
+	}
 	q := l.writeDelay.queue(now)
 	if reads := l.readDelay.queue(now); reads.standing > q.standing || q == (queueLength{}) {
 		q = reads

@@ -31,16 +31,26 @@ func (a *attempts) pause(cause error) error {
 // wait returns after ready or delay, or with the reason to give up. Cause goes
 // into it as text only: the outcome of one try is not that of the operation.
 func (a *attempts) wait(ready <-chan struct{}, delay time.Duration, cause error) (wasReady bool, err error) {
-	if a.deadline.IsZero() {
-		a.deadline = time.Now().Add(RetryTimeout)
-	}
 	select {
 	case <-ready:
 		wasReady = true
-	case <-time.After(min(delay, time.Until(a.deadline))):
+	case <-time.After(min(delay, time.Until(a.startClock()))):
 	case <-a.ctx.Done():
 	case <-a.closed.Done():
 	}
+	return wasReady, a.ended(cause)
+}
+
+// startClock returns the deadline, which counts from the first wait.
+func (a *attempts) startClock() time.Time {
+	if a.deadline.IsZero() {
+		a.deadline = time.Now().Add(RetryTimeout)
+	}
+	return a.deadline
+}
+
+// ended returns the reason to give up, if there is one.
+func (a *attempts) ended(cause error) (err error) {
 	switch {
 	case a.ctx.Err() != nil:
 		err = fmt.Errorf("%w (%s)", a.ctx.Err(), cause.Error())
@@ -49,5 +59,5 @@ func (a *attempts) wait(ready <-chan struct{}, delay time.Duration, cause error)
 	case time.Until(a.deadline) <= 0:
 		err = fmt.Errorf("gave up after %v (%s)", RetryTimeout, cause.Error())
 	}
-	return wasReady, err
+	return err
 }

@@ -10,18 +10,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/transport/buffer"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
-const (
-	// maxUnderWay is how many operations a client sends to one shard at once. The
-	// rest wait in the client, where they cost an overloaded shard nothing.
-	maxUnderWay = 512
-	// shardShift is where a link's incarnation differs from its client's.
-	shardShift = 56
-)
+// shardShift is where a link's incarnation differs from its client's.
+const shardShift = 56
 
 var (
 	errClosed  = errors.New("the client is closed")
@@ -40,7 +37,9 @@ type link struct {
 	removed     atomic.Bool          // its shard has left the store
 	writes      writeWindow
 	relays      listener
-	places      chan struct{} // holds a value for each more operation that may be sent
+	places      chan struct{}       // holds a value for each more operation that may be sent
+	room        *semaphore.Weighted // for the bytes of large values
+	crowding    crowding
 	history     history
 	witness     witness
 
@@ -64,11 +63,11 @@ func newLink(client *Client, m *Map, shard int) *link {
 	// Each link has a name of its own, so that no receipt can pass for another shard's.
 	l := &link{
 		client: client, id: m.ID(shard), shard: shard, incarnation: client.incarnation ^ uint64(shard)<<shardShift,
-		places: make(chan struct{}, maxUnderWay),
+		places: make(chan struct{}, maxUnderWay), room: semaphore.NewWeighted(maxBytesUnderWay),
 	}
 	l.relays = listener{client: client, shard: l.id, incarnation: l.incarnation, waiting: map[uint64]expected{}}
 	for range maxUnderWay {
-		l.leave()
+		l.leave(0)
 	}
 	l.timer = time.AfterFunc(time.Hour, l.check)
 	l.timer.Stop()
@@ -144,31 +143,12 @@ func (l *link) do(a *attempts, try func(*path) error) error {
 
 // noteOutcome counts a reply, or gives up a path on which a call failed.
 func (l *link) noteOutcome(ctx context.Context, p *path, err error) {
-	if err == nil {
+	if err == nil || saysBusy(err) {
 		l.replies.Add(1)
 	} else if ctx.Err() == nil {
 		l.path.CompareAndSwap(p, nil)
 	}
 }
-
-// enter waits for a place among the operations under way.
-func (l *link) enter(a *attempts) error {
-	select {
-	case <-l.places:
-		return nil
-	default:
-	}
-	taken, err := a.wait(l.places, RetryTimeout, errCrowded)
-	if err != nil {
-		if taken {
-			l.leave()
-		}
-		return outcome.Refused("store shard %d: %w", l.shard+1, err)
-	}
-	return nil
-}
-
-func (l *link) leave() { l.places <- struct{}{} }
 
 // requestOverhead is room for all of a request but its value.
 const requestOverhead = MaxSpace + MaxName + 256

@@ -46,6 +46,7 @@ type operation struct {
 	link                *link
 	routes              *routes
 	hasPlace, hasTicket bool
+	bytes               int64 // of the link's room
 	// breaks is that of the link's history when the ticket was opened.
 	breaks uint64
 }
@@ -84,7 +85,10 @@ func (o *operation) enterShard() (err error) {
 	}
 	defer l.watch()
 	if !o.blocked {
-		if err := l.enter(&o.attempts); err != nil {
+		if o.bytes = 0; len(o.Value) >= largeValue && !o.Finishes() {
+			o.bytes = int64(len(o.Value))
+		}
+		if err := l.enter(&o.attempts, o.bytes); err != nil {
 			return err
 		}
 	}
@@ -105,7 +109,7 @@ func (o *operation) leaveShard() {
 		o.link.writes.settle(o.Sequence)
 	}
 	if o.hasPlace {
-		o.link.leave()
+		o.link.leave(o.bytes)
 	}
 	o.link, o.Ticket = nil, Ticket{}
 }
@@ -127,6 +131,12 @@ func (o *operation) try() (_ Answer, decided bool, _ error) {
 	answer, err := o.send(p)
 	l.noteOutcome(o.ctx, p, err)
 	switch {
+	case saysBusy(err):
+		l.crowding.note()
+		if err = o.pauseWhileBusy(); err != nil && o.Try == 0 {
+			return Answer{}, false, l.refuse(err, true)
+		}
+		return Answer{}, false, o.giveUp(err)
 	case err != nil:
 		return Answer{}, false, o.giveUp(o.pause(err))
 	case answer.Status == Outdated:

@@ -15,6 +15,9 @@ const (
 	pageBytes = 512 << 10
 )
 
+// FewRequests are so few that the largest records can be read for all of them at once.
+const FewRequests = 8
+
 // A View reads one state of a shard. Its first error sticks, and whatever it
 // returns after that is meaningless: check Err before using any result.
 type View struct {
@@ -29,12 +32,14 @@ type View struct {
 	// copying makes pages carry the parts of their rows, and the rows that have only parts.
 	copying bool
 	err     error
+	// Fetched counts the bytes of the rows that it has read by their keys.
+	Fetched int
 	// Locked are the keys with intents that Page has met. What it shows of them may be out of date.
 	Locked []kv.Key
 }
 
 // NewView reads the shard's own rows, and in the same trip those that the
-// requests will need.
+// requests will need. For more than FewRequests, its error may be engine.ErrTooLarge.
 func NewView(reader engine.Reader, requests []*kv.Request) *View {
 	keys := append(make([]string, 0, 3+2*len(requests)), headKey, settingsKey, generationKey)
 	more := 0 // about how many rows the steps will add
@@ -51,7 +56,11 @@ func NewView(reader engine.Reader, requests []*kv.Request) *View {
 		}
 	}
 	v := &View{reader: reader, rows: make(map[string][]byte, len(keys)+more)}
-	v.fetch(keys)
+	if ahead, ok := reader.(engine.AheadReader); ok && len(requests) > FewRequests {
+		v.fetchBy(ahead.GetAhead, keys)
+	} else {
+		v.fetch(keys)
+	}
 	v.check(headKey, v.head.parse(v.rows[headKey]))
 	var err error
 	v.settings, err = readSettings(v.rows[settingsKey])
@@ -83,7 +92,9 @@ func (v *View) check(key string, err error) {
 }
 
 // fetch reads those keys that it has not read yet. It reorders them.
-func (v *View) fetch(keys []string) {
+func (v *View) fetch(keys []string) { v.fetchBy(v.reader.Get, keys) }
+
+func (v *View) fetchBy(get func([]string) ([][]byte, error), keys []string) {
 	keys = slices.DeleteFunc(keys, func(key string) bool { _, has := v.rows[key]; return has })
 	if len(keys) == 0 || v.err != nil {
 		return
@@ -91,9 +102,10 @@ func (v *View) fetch(keys []string) {
 	slices.Sort(keys)
 	keys = slices.Compact(keys)
 	var values [][]byte
-	values, v.err = v.reader.Get(keys)
+	values, v.err = get(keys)
 	for i, value := range values {
 		v.rows[keys[i]] = value
+		v.Fetched += len(value)
 	}
 }
 

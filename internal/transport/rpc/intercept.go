@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -34,6 +35,19 @@ func (t Taken) Op() uint16 { return t.call.op }
 // Request is the call's message.
 func (t Taken) Request() []byte { return t.call.request.B }
 
+// Unsent returns the bytes of the answers to taken calls that wait for room on the call's connection.
+func (t Taken) Unsent() int64 { return t.call.session.unsent.Load() }
+
+var unsent atomic.Int64
+
+// UnsentBytes is the sum of [Taken.Unsent] for all of the process's connections.
+func UnsentBytes() int64 { return unsent.Load() }
+
+func (s *session) countUnsent(bytes int) {
+	s.unsent.Add(int64(bytes))
+	unsent.Add(int64(bytes))
+}
+
 // Replies answers taken calls, with one write for each connection. The zero value
 // is ready. Its methods never wait for a peer.
 type Replies struct{ senders []*sender }
@@ -45,8 +59,10 @@ func (r *Replies) Add(t Taken, reply []byte, err error) {
 	h, reply := k.answer(reply, err)
 	switch queued, first := s.out.hold(h, reply); {
 	case !queued:
+		s.countUnsent(len(reply))
 		go func(reply []byte) {
 			s.reply(h, reply)
+			s.countUnsent(-len(reply))
 			s.finish(k)
 		}(slices.Clone(reply))
 		return

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/cores"
@@ -27,7 +28,8 @@ type session struct {
 	slow      *lifetime.SlowList
 	pressure  func() cores.Pressure
 	anonymous bool
-	offset    windowedMin // for KeepDeadline
+	offset    windowedMin  // for KeepDeadline
+	unsent    atomic.Int64 // for Taken.Unsent
 
 	// Only the reader uses these.
 	parts      map[uint32]*buffer.Buffer // half-received requests; nil if refused

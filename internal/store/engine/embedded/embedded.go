@@ -65,6 +65,7 @@ type Engine struct {
 	confirmed  atomic.Pointer[replica.Status]
 	missesLeft atomic.Int64 // until the next filter is built
 	filtering  atomic.Bool  // one is being built
+	wasted     recentWaste
 
 	// These belong to the running transaction.
 	chain         *chain

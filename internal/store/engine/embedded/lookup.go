@@ -3,10 +3,13 @@ package embedded
 import (
 	"bytes"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/placewell/placewell/internal/store/engine"
 )
 
 const (
@@ -20,11 +23,14 @@ const (
 type lookup struct {
 	key   []byte
 	value *[]byte
+	room  *atomic.Int64 // the bytes that may yet be copied, or nil
 }
 
 func (l lookup) in(rows *pebble.Iterator) error {
 	if rows.SeekPrefixGE(l.key) {
-		*l.value = bytes.Clone(rows.Value())
+		if *l.value = bytes.Clone(rows.Value()); l.room != nil && l.room.Add(-int64(len(*l.value))) < 0 {
+			return engine.ErrTooLarge
+		}
 	}
 	return rows.Error()
 }

@@ -40,7 +40,7 @@ func TestLookupsOnASlowDiskOverlap(t *testing.T) {
 	values := make([][]byte, 200)
 	var lookups []lookup
 	for i := range values {
-		lookups = append(lookups, lookup{fmt.Appendf(nil, "%03d", i), &values[i]})
+		lookups = append(lookups, lookup{fmt.Appendf(nil, "%03d", i), &values[i], nil})
 		if i%3 > 0 {
 			must.Pass(t, db.Set(lookups[i].key, fmt.Appendf(nil, "%05000d", i), pebble.NoSync))
 		}

@@ -145,7 +145,7 @@ func (o *Offline) Get(keys []string) ([][]byte, error) {
 	}
 	values := make([][]byte, len(keys))
 	for i := 0; i < len(keys) && err == nil; i++ {
-		err = lookup{[]byte(keys[i]), &values[i]}.in(rows)
+		err = lookup{key: []byte(keys[i]), value: &values[i]}.in(rows)
 	}
 	return values, errors.Join(err, rows.Close())
 }

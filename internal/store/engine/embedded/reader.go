@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -21,7 +22,9 @@ type reader struct {
 	rows    *pebble.Iterator
 	release func()
 	sought  []byte
-	misses  int // lookups that the database had no row for
+	misses  int          // lookups that the database had no row for
+	room    atomic.Int64 // for GetAhead
+	waste   waste
 }
 
 func (e *Engine) newReader(pending []*proposal) (*reader, error) {
@@ -58,16 +61,25 @@ func (e *Engine) pin() (state pebble.Reader, release func(), err error) {
 func (r *reader) close() {
 	r.rows.Close() // It repeats the error of a read.
 	r.release()
+	r.engine.noteWaste(r.waste)
 }
 
 // Get implements engine.Reader.
-func (r *reader) Get(keys []string) ([][]byte, error) {
+func (r *reader) Get(keys []string) ([][]byte, error) { return r.get(keys, nil) }
+
+// GetAhead implements engine.AheadReader.
+func (r *reader) GetAhead(keys []string) ([][]byte, error) {
+	r.room.Store(engine.MaxAhead)
+	return r.get(keys, &r.room)
+}
+
+func (r *reader) get(keys []string, room *atomic.Int64) ([][]byte, error) {
 	values := make([][]byte, len(keys))
 	var lookups []lookup
 	for i, key := range keys {
 		var found bool
 		if values[i], found = r.changed(key); !found {
-			lookups = append(lookups, lookup{[]byte(key), &values[i]})
+			lookups = append(lookups, lookup{[]byte(key), &values[i], room})
 		}
 	}
 	if len(lookups) == 0 {
@@ -106,6 +118,8 @@ const roundRows = 1 << 12
 // Range implements engine.Reader. It reads the database first, since each search of the
 // rows in memory costs as much as hundreds of stored rows, and those say how far it must go.
 func (r *reader) Range(from, to string, limit, size int) (rows []engine.Row, _ error) {
+	first, passed := from, -r.steps()
+	defer func() { r.waste.add(first, from, passed+r.steps()-2*len(rows)) }()
 	// A round falls short only if memory has deleted some of its rows. The next then reads more.
 	for spare := 0; from < to && len(rows) < limit && size > 0; spare = min(4*spare+16, roundRows) {
 		wanted := min(limit-len(rows), roundRows) + spare
@@ -115,6 +129,7 @@ func (r *reader) Range(from, to string, limit, size int) (rows []engine.Row, _ e
 		}
 		changes := r.changes(from, end, wanted+len(stored))
 		changed := changes.rows
+		passed += len(changed)
 		stored = slices.DeleteFunc(stored, func(row engine.Row) bool { return row.Key >= changes.to })
 		for len(stored)+len(changed) > 0 && len(rows) < limit && size > 0 {
 			var row engine.Row
@@ -134,6 +149,9 @@ func (r *reader) Range(from, to string, limit, size int) (rows []engine.Row, _ e
 	}
 	return rows, nil
 }
+
+// steps counts the entries that the reader has passed in the database, deleted or not.
+func (r *reader) steps() int { return r.rows.Stats().ForwardStepCount[pebble.InternalIterCall] }
 
 // stored is Range for the database's rows that have not been dropped. It returns all that are below end.
 func (r *reader) stored(from, to string, limit, size int) (rows []engine.Row, end string, _ error) {

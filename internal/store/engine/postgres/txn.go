@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"errors"
+	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -164,13 +165,26 @@ func (t *txn) query(visit func(engine.Row), statement string, arguments ...any) 
 	return t.send()
 }
 
-func (t *txn) Get(keys []string) ([][]byte, error) {
+func (t *txn) Get(keys []string) ([][]byte, error) { return t.get(keys, math.MaxInt) }
+
+// GetAhead implements engine.AheadReader.
+func (t *txn) GetAhead(keys []string) ([][]byte, error) { return t.get(keys, engine.MaxAhead) }
+
+func (t *txn) get(keys []string, room int) ([][]byte, error) {
 	wanted, places := make([][]byte, len(keys)), make(map[string]int, len(keys))
 	for i, key := range keys {
 		wanted[i], places[key] = []byte(key), i
 	}
 	values := make([][]byte, len(keys))
-	return values, t.query(func(row engine.Row) { values[places[row.Key]] = row.Value }, getRows, wanted)
+	err := t.query(func(row engine.Row) {
+		if room -= len(row.Value); room >= 0 {
+			values[places[row.Key]] = row.Value
+		}
+	}, getRows, wanted)
+	if err == nil && room < 0 {
+		return nil, engine.ErrTooLarge
+	}
+	return values, err
 }
 
 func (t *txn) Range(from, to string, limit, size int) (rows []engine.Row, err error) {
