@@ -102,6 +102,8 @@ Replaced tests:
 
 ## What it costs, and what it does not cover
 
+[Later changes](prompt-renewals.md) renew the tokens sooner, and leave out a witness whose disk hangs.
+
 - Each member sends each other a request and an answer twice a second, so followers keep a connection to each other. The disk gets one small file when a peer falls silent, and one when it returns.
 - A replica that stops while all are up must be back within 8 s to count without a peer that has died meanwhile. A clean stop used to cover any time, if the peer that died was not its one witness.
   So a reboot during which another member dies now always needs that member or an operator, where it did half of the time. Naming one witness at a clean stop would bring that half back. But half of all quick restarts beside

@@ -98,7 +98,7 @@ type Core struct {
 func New(config Config, stored Stored) *Core {
 	c := &Core{config: config, random: rand.New(rand.NewPCG(config.Incarnation, 0))}
 	c.election.heardLeader, c.disk.stalledAt = never, never
-	c.parting = parting{stored: stored.Parting, storing: stored.Parting, askedAt: never}
+	c.parting = parting{stored: stored.Parting, storing: stored.Parting, round: round{askedAt: never}}
 	c.trustState.trusted = config.disabledRules.trustAtStart
 
 	at := stored.Checkpoint.Position

@@ -19,7 +19,7 @@ const (
 	kindRelay          // Raft has an entry's term and index, and its proposal's Relay as Context
 	// These are about tokens, which Raft has as Index, with the time of its last renewal as LogTerm; see parting.go.
 	kindRenew    // the sender wants a token: Raft has its members as Context, and the time as Term
-	kindToken    // the answer: Raft has that Term, and the witness's Reading as LogTerm and Commit
+	kindToken    // the answer: Raft has that Term, and the witness's Reading as LogTerm and Commit, and Reject if its disk hangs
 	kindReturn   // the sender has started, and shows a token: Raft has its line as Context, and Reject for a full set
 	kindHonoured // the answer, if the token is good, with a Reading too
 	kinds

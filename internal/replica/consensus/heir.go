@@ -93,4 +93,5 @@ func (c *Core) trustIfHonoured() {
 	c.trustWithoutAdmission()
 	held.Line = [maxLine]uint64{c.config.Incarnation}
 	p.held, p.marked, c.tokens = held, held, witnessed
+	c.renewInherited()
 }

@@ -113,13 +113,15 @@ var safetyRules = map[string][]struct{ rule, right, wrong string }{
 		{"a suspect is a witness only in a group of three", "c.majority() == 2 && ", ""},
 		{"a suspect's answer cannot be forgotten", "fullSet || ", "fullSet || true || "},
 	},
-	"parting.go": {
+	"renewal.go": {
 		{"a suspect takes no token", "p.parted || !c.mayRenew()", "p.parted"},
 		{"tokens wait for the term of the trust", "c.disk.stamp.Term >= c.trustState.votesAfter && ", ""},
 		{"tokens wait for the log of the trust", " && c.disk.stamp.Last.Term >= c.trustState.logTerm", ""},
+		{"a full set has every witness's clock", "claim.Given[seat] == (Reading{}) && ", "false && "},
+	},
+	"parting.go": {
 		{"a parting waits for the disk", " || len(c.disk.writes) > 0", ""},
 		{"the witnesses make a majority", "seats.count()+1 >= c.majority()", "true"},
-		{"a full set has every witness's clock", "claim.Tokens[seat] = 0", ""},
 		{"a partial set waits for the disk", "case named || ", "case named || !p.parted || "},
 		{"a mark and a parting have the same witnesses", "p.marked = Claim{} //", "//"},
 		{"a token ages by the time since boot", "r.SinceBoot-then.SinceBoot", "0"},

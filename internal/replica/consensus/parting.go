@@ -15,7 +15,7 @@ import (
 // which the incarnation stores as it stops cleanly, and keeps in its host's memory in case it crashes (mark.go).
 //
 // The second is that no later incarnation has counted, from a copy of that disk or on another host. The proof is
-// the tokens that are kept with the stamp. A trusted replica renews one with each peer twice a second, and its heir
+// the tokens that are kept with the stamp. A trusted replica renews one with each peer twice a second (renewal.go), and its heir
 // counts once enough of those witnesses to make a majority with it have honoured theirs (witness.go).
 //
 // Two copies must not each find witnesses of their own. While some peer is silent, the tokens are so few that any two
@@ -23,8 +23,6 @@ import (
 // will be left. So a full set of tokens expires within seconds, and an heir counts only when every other copy has expired.
 
 const (
-	// renewTicks is how often tokens are renewed, and so how long a peer has to answer.
-	renewTicks = 10
 	// leaveTicks is how long a replica that stops waits for a peer that it can do without.
 	leaveTicks = 5
 	// fullSetLife is how long the tokens last if every peer gave one. It covers the restart of a process.
@@ -118,10 +116,11 @@ type Parting struct {
 type parting struct {
 	held     Claim // the latest that it has
 	marked   Claim // that, or an earlier one until the disk names the witnesses
-	honoured Seats // of those that it inherited
+	honoured Seats // of those that it inherited, until it has its own
+	// Until then, an heir that has come to count logs nothing, unless its mark has tokens of its own.
+	holdsUntil int64
 
-	answers Claim // of the round that is under way
-	askedAt int64
+	round
 
 	leaving, parted bool  // parted means that held is final
 	unreachable     Seats // since it began to leave
@@ -129,78 +128,10 @@ type parting struct {
 	stored, storing Parting // they differ while Work.Parting is under way
 }
 
-// tendTokens runs at each tick.
-func (c *Core) tendTokens() {
-	p := &c.parting
-	switch {
-	case p.leaving:
-		c.askForTokens()
-	case !c.trustState.trusted:
-		c.showTokens()
-	case c.now-p.askedAt >= renewTicks && c.mayRenew():
-		if c.takeAnswers(); p.held.Date != 0 && c.ticksSince(p.held.Date) > outlast(partialSetLife) {
-			c.dropClaim() // It would only hold up a recovery.
-		}
-		p.answers, p.askedAt = Claim{}, c.now
-		c.askForTokens()
-	}
-}
-
-// mayRenew waits until the disk has what earned this incarnation its trust, since an heir has only the disk.
-func (c *Core) mayRenew() bool {
-	earned := c.disk.stamp.Term >= c.trustState.votesAfter && c.disk.stamp.Last.Term >= c.trustState.logTerm
-	return earned && c.mayCampaign() && c.membership() != ""
-}
-
-func (c *Core) askForTokens() {
-	p := &c.parting
-	for seat := range c.others() {
-		if p.answers.Tokens[seat] == 0 && !p.parted && c.mayRenew() {
-			m := p.marked.showing(seat)
-			m.Term, m.Context = new(uint64(c.config.Clocks().SinceBoot)), []byte(c.membership())
-			c.sendToken(kindRenew, seat, m)
-		}
-	}
-}
-
-func (c *Core) sendToken(k kind, seat uint64, m *pb.Message) {
-	c.work.Send = append(c.work.Send, c.envelope(k, seat, c.addresses[seat-1], m))
-}
-
-func (c *Core) receiveToken(seat uint64, m *pb.Message) {
-	p := &c.parting
-	if p.parted || !c.mayRenew() {
-		return
-	}
-	if at := &p.answers.Given[asked].SinceBoot; p.answers.witnesses() == 0 || time.Duration(m.GetTerm()) < *at {
-		*at = time.Duration(m.GetTerm())
-	}
-	p.answers.Tokens[seat], p.answers.Given[seat] = m.GetIndex(), readingIn(m)
-	if p.answers.witnesses() == c.otherSeats() && !p.leaving {
-		c.takeAnswers()
-	}
-}
-
-// takeAnswers replaces the tokens by those of this round, if they are enough.
-func (c *Core) takeAnswers() {
-	claim := c.parting.answers
-	if !c.enough(claim.witnesses()) {
-		return
-	}
-	for seat := range c.others() {
-		// A witness of v0.8.0 does not tell the time, which a full set needs.
-		if claim.Given[seat] == (Reading{}) && c.partial(&claim) == 0 {
-			claim.Tokens[seat] = 0
-		}
-	}
-	claim.Date, claim.Line[0] = c.config.Clocks().Date, c.config.Incarnation
-	c.parting.held = claim
-}
-
 // dropClaim is for when a witness may lose its seat, and with it the sight of later incarnations.
 func (c *Core) dropClaim() {
 	p := &c.parting
-	p.held, p.marked, p.answers, p.askedAt = Claim{}, Claim{}, Claim{}, never
+	p.held, p.marked, p.round = Claim{}, Claim{}, round{askedAt: never}
 }
 
 // Leave ends this incarnation's part in the group, for good. Stop it once it has Left, or the wait is too long.
@@ -213,7 +144,7 @@ func (c *Core) Leave() {
 		c.stepDown()
 	}
 	p := &c.parting
-	p.leaving, p.answers, p.askedAt = true, Claim{}, c.now
+	p.leaving, p.holdsUntil, p.round = true, 0, round{askedAt: c.now}
 	c.askForTokens()
 	c.settle()
 	c.keepParting()
@@ -273,6 +204,9 @@ func (c *Core) keepParting() {
 	case p.parted:
 		p.marked = Claim{} // The disk and the mark must not offer different witnesses.
 	}
+	if p.honoured == 0 && p.marked == p.held {
+		p.holdsUntil = 0
+	}
 	if p.stored != p.storing {
 		return
 	}
@@ -290,4 +224,5 @@ func (c *Core) keepParting() {
 func (c *Core) PartingStored() {
 	c.parting.stored = c.parting.storing
 	c.keepParting()
+	c.startDisk()
 }

@@ -19,6 +19,7 @@ type peer struct {
 	flags       peerFlags
 	heard       int64
 	roundTrip   roundTrip
+	asked       bool // for a token, since it was known to be trusted
 
 	// From its last hello.
 	greeted       int64
@@ -103,6 +104,7 @@ func (c *Core) receive(e Envelope) {
 		}
 	}
 	p := c.hear(e)
+	c.askNewcomer(seat)
 	m.From, m.To = new(seat), new(c.seat)
 	switch {
 	case e.kind == kindHello:

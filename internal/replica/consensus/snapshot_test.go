@@ -82,7 +82,10 @@ func TestARestartAfterASnapshotOfMemoryThatKeepsTheClock(t *testing.T) {
 		func() {
 			defer func() {
 				if failure := recover(); failure != nil {
-					if wrong, _ = failure.(error); !errors.Is(wrong, errLostCommit) && !errors.Is(wrong, errStaleRead) {
+					switch err, _ := failure.(error); {
+					case errors.Is(err, errLostCommit), errors.Is(err, errStaleRead):
+						wrong = err
+					case !errors.Is(err, errTwoLeaders): // That ends a run before it can lose a commit.
 						panic(failure)
 					}
 				}

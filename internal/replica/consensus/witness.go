@@ -89,6 +89,7 @@ func (c *Core) answerAsWitness(k kind, request Envelope) {
 	now := c.config.Clocks()
 	c.sendToken(k, uint64(request.From), &pb.Message{
 		Index: new(c.tokens[request.From].value), Term: request.Raft.Term, LogTerm: new(uint64(now.SinceBoot)), Commit: new(uint64(now.Date)),
+		Reject: new(c.disk.waited(c.now) >= namedStallTicks || c.disk.trouble == DiskStalled),
 	})
 }
 

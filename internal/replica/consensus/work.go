@@ -208,7 +208,7 @@ func (c *Core) queueApply(m *pb.Message) {
 func (c *Core) startDisk() {
 	d := &c.disk
 	// Raft commits nothing while it has a snapshot to install, so applies drain.
-	if !d.writing && len(d.writes) > 0 && (d.writes[0].Install == nil || len(d.applies) == 0) {
+	if !d.writing && len(d.writes) > 0 && c.now >= c.parting.holdsUntil && (d.writes[0].Install == nil || len(d.applies) == 0) {
 		c.work.Write, d.writing, d.writeAt = d.writes[0], true, c.now
 	}
 	if d.applying || len(d.applies) == 0 {
