@@ -18,7 +18,7 @@ An unchanged line is written too. To skip it in tables with no expiry would be c
 
 An import writes as a holder, as a run of a job does. The command dismisses the holder of a batch that gave no answer. A deadline on the batch lost, because a paused process checks its clock and then writes.
 
-A killed command dismisses nobody, so each permit names its table, and the next import of that table dismisses all that it finds. One record of the table's last holder, as jobs have, would make two imports at once dismiss each other for ever.
+A killed command dismisses nobody, so each permit names its table, and the next import of that table dismisses all that it finds. So do [the managers](bugs/killed-import-writes-late.md), once a permit is no longer renewed. One record of the table's last holder, as jobs have, would make two imports at once dismiss each other for ever.
 With the permits, an import that still runs repeats one batch under a new holder.
 
 The cost is one read of the permit for each write, all from one shard, and the writes of unchanged lines. On three cores of a crowded host, in one run each, 100,000 small records took
