@@ -26,6 +26,6 @@ These are open bugs, and should not be called unfixable.
 | Bug | What the argument misses | The fix that is left | Test |
 | --- | --- | --- | --- |
 | [Equal tasks of a sender with `Retries`](bugs/retry-gets-past-refused-equal-task.md) | It says that the instalments are refused at the second, so that the program never ships. But that refusal is retried like any failure, and each attempt then sends one. All get one ID with no fault, and the sender succeeds. | Let an attempt give up at once if it was refused a task equal to one that it is known to have stored. | `TestARetryDoesNotGetPastTheRefusalOfAnEqualTask`, new |
-| [A forged plain cursor](bugs/cursor-shows-key.md) | The only obstacle is a signature. A right program has called `CursorAt`, and a forger has not. | Give `CursorAt` a context and a group, so that it can seal. Then refuse plain cursors, with a separate call for those that v0.8.0 stored. It breaks the callers of `CursorAt`. | `TestACursorThatAClientMadeUpIsRefused`, new |
+| [A forged plain cursor](bugs/cursor-shows-key.md) | The only obstacle is a signature. A right program has called `CursorAt`, and a forger has not. | This one has since been made. `CursorAt` has a context and a group, and seals. Plain cursors are refused, with a separate call for those that v0.8.0 stored. | `TestACursorThatAClientMadeUpIsRefused`, new |
 | [A false `Contained`](contained-modules.md) | The runtime cannot tell a false declaration from a true one, but it need not. The harm comes from running copies in processes that serve, or will. | Run copies in processes of their own, which reach only their node and are then thrown away. That ends work in memory and effects over the network. It costs two more starts of each module, and cannot try a module that needs the network to open. | `TestACopyRepeatsNoOutsideEffectOfAModuleThatIsFalselyContained`, new |
 | [The order of shards in a restore](backup-order.md) | It proves only that no design without waits does better. | The barrier in its own table of options is exact. It holds answers each second, and restores only whole seconds. Withholding a dead leader's instants since its last reading would end the unchecked second by itself. | `TestARestoreKeepsTheOrderOfWritesThatAreMillisecondsApart`, new |

@@ -59,7 +59,7 @@ func TestACursorThatAnEarlierReleaseStoredGoesOn(t *testing.T) {
 	must.Pass(t, errors.Join(patients.Put(ctx, "a", patient{}), patients.Put(ctx, "b", patient{})))
 	all, _, err := patients.Scan(ctx, "", 2)
 	must.Pass(t, err)
-	rest, _, err := patients.Scan(ctx, "k"+base64.RawURLEncoding.EncodeToString([]byte(all[0].Key)), 2)
+	rest, _, err := patients.Scan(state.TrustCursors(ctx), "k"+base64.RawURLEncoding.EncodeToString([]byte(all[0].Key)), 2)
 	if len(rest) != 1 || rest[0] != all[1] {
 		t.Errorf("got %v, %v", rest, err)
 	}

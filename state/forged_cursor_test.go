@@ -3,11 +3,9 @@ package state_test
 import (
 	"encoding/base64"
 	"errors"
-	"fmt"
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/state"
 	"github.com/placewell/placewell/state/statetest"
 )
@@ -18,15 +16,24 @@ func TestACursorThatAClientMadeUpIsRefused(t *testing.T) {
 	ctx := statetest.NewStore(t).Deploy(patients).Context()
 	must.Pass(t, patients.Put(ctx, "k", patient{"east", "measles"}))
 
-	// The client is told only whether the patient is on the page.
-	isListedFrom := func(letter byte) (bool, error) {
-		page, _, err := byWard.List(ctx, "east", "i"+base64.RawURLEncoding.EncodeToString([]byte{letter}), 1)
-		return len(page) == 1, err
+	fromM := base64.RawURLEncoding.EncodeToString([]byte("m"))
+	_, _, listing := byWard.List(ctx, "east", "i"+fromM, 1)
+	_, _, scanning := patients.Scan(ctx, "k"+fromM, 1)
+	_, _, otherGroup := byWard.List(ctx, "east", must.Have(byWard.CursorAt(ctx, "west", "m"))(t), 1)
+	for i, err := range []error{listing, scanning, otherGroup} {
+		if !errors.Is(err, state.ErrBadCursor) {
+			t.Errorf("cursor %d gave %v", i, err)
+		}
 	}
-	var wrong error
-	if fromM, err := isListedFrom('m'); !errors.Is(err, state.ErrBadCursor) {
-		must.Pass(t, err)
-		wrong = fmt.Errorf("the patient is listed from m: %v, and from n: %v", fromM, must.Have(isListedFrom('n'))(t))
+	wantPhrase(t, listing, "state.TrustCursors")
+
+	// The same bytes open if the program vouches for them.
+	for letter, want := range map[string]int{"m": 1, "n": 0} {
+		stored := "i" + base64.RawURLEncoding.EncodeToString([]byte(letter))
+		for _, cursor := range []string{stored, must.Have(byWard.CursorAt(ctx, "east", letter))(t)} {
+			if page, _, err := byWard.List(state.TrustCursors(ctx), "east", cursor, 1); err != nil || len(page) != want {
+				t.Errorf("from %s, the cursor %s gave %v, %v", letter, cursor, page, err)
+			}
+		}
 	}
-	knownbug.Expect(t, "forged-cursor-probes-ordering-fields", wrong)
 }

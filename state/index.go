@@ -75,8 +75,8 @@ func (x *Index[G, T]) List(ctx context.Context, group G, cursor string, limit in
 	return page, next, nil
 }
 
-// CursorAt returns a cursor from which List begins with the first record that does not sort before the given
-// values. They stand for the first ordering fields, and must have the types of those.
-func (x *Index[G, T]) CursorAt(values ...any) (cursor string, err error) {
-	return x.index.CursorAt(values)
+// CursorAt returns a cursor from which List begins with the group's first record that does not sort before the
+// given values. They stand for the first ordering fields, and must have the types of those.
+func (x *Index[G, T]) CursorAt(ctx context.Context, group G, values ...any) (cursor string, err error) {
+	return x.index.CursorAt(agent.Lasting(ctx), &group, values)
 }

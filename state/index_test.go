@@ -60,7 +60,7 @@ func TestAMisuseOfAnIndexIsNamed(t *testing.T) {
 	wantPhrase(t, list(ctx, "kYQ", 1), state.ErrBadCursor.Error())
 	wantPhrase(t, state.Atomically(ctx, func(ctx context.Context) error { return list(ctx, "", 1) }), "use state.Outside")
 	wantPhrase(t, tickets.Put(ctx, strings.Repeat("k", 1000), ticket{}), "the limit is 1007")
-	_, err := queues.CursorAt(1)
+	_, err := queues.CursorAt(ctx, [2]byte{}, 1)
 	wantPhrase(t, err, "of the type int")
 	_, _, err = state.NewIndex[uint](tickets, "Place").List(ctx, 0, "", 1)
 	wantPhrase(t, err, "at package level")
@@ -73,7 +73,7 @@ func TestALongGroupIsListedFromAnyPlace(t *testing.T) {
 	for place := range uint(400) {
 		must.Pass(t, tickets.Insert(ctx, fmt.Sprint(place), ticket{Place: place}))
 	}
-	page, next, err := queues.List(ctx, [2]byte{}, must.Have(queues.CursorAt(uint(299)))(t), 300)
+	page, next, err := queues.List(ctx, [2]byte{}, must.Have(queues.CursorAt(ctx, [2]byte{}, uint(299)))(t), 300)
 	if err != nil || len(page) != 300 || next != "" {
 		t.Fatalf("the page has %d tickets, and gave %q, %v", len(page), next, err)
 	}

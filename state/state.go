@@ -37,6 +37,10 @@ var ErrExists = table.ErrExists
 // ErrBadCursor is the cause of an error if a cursor is malformed, or comes from another table, index or group.
 var ErrBadCursor = table.ErrBadCursor
 
+// TrustCursors returns a context in which Scan and List also take cursors that are not encrypted, as v0.8.0 and the CursorAt
+// of v0.9.0 gave them. Anyone can make one up, so use it only for a cursor that the program itself stored. A job does not need it.
+func TrustCursors(ctx context.Context) context.Context { return table.TrustCursors(ctx) }
+
 type declaration = table.Declaration
 
 // A Table maps string keys of up to 1 KiB to values of type T, of up to 1 MiB.

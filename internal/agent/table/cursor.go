@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/placewell/placewell/internal/base/field"
@@ -16,10 +17,10 @@ import (
 
 // A cursor is a mark and then a position in base64. The position of a scan is the last page's last key, and that
 // of an index is the least that the next page may have. Programs hand cursors to their clients, so a position
-// that comes from a record is sealed. The secret lies in the store, so a backup has it along with the stored cursors.
+// is sealed. The secret lies in the store, so a backup has it along with the stored cursors.
 const (
 	sealedMark = "s"
-	// CursorAt has only what its caller gave it, and seals nothing. v0.8.0 and earlier sealed no cursor.
+	// v0.8.0 and earlier sealed no cursor, and nor did the CursorAt of v0.9.0.
 	plainScanMark, plainIndexMark = "k", "i"
 	// A position is padded to a multiple of cursorPadding, so that a cursor's length says little.
 	cursorPadding    = 64
@@ -29,6 +30,22 @@ const (
 
 // ErrBadCursor marks a cursor that no earlier page of the same listing gave.
 var ErrBadCursor = errors.New("the cursor does not come from an earlier page")
+
+var errPlainCursor = fmt.Errorf("%w: it is not encrypted, so anyone could have made it up; "+
+	"if the program stored it under an earlier release, pass a context from state.TrustCursors", ErrBadCursor)
+
+type trustKey struct{}
+
+// TrustCursors returns a context in which plain cursors open.
+func TrustCursors(ctx context.Context) context.Context {
+	return context.WithValue(ctx, trustKey{}, true)
+}
+
+// opensPlain reports whether a cursor that anyone could have made may be used. By trying positions, a client could
+// work out the keys and ordering fields of the records that it is shown. A run of a job answers no client.
+func (s *Session) opensPlain(ctx context.Context) bool {
+	return ctx.Value(trustKey{}) != nil || s.authorOf(ctx).Holder != 0
+}
 
 // sealCursor returns a cursor that opens only for the given listing, which is a space or a group of an index.
 func (s *Session) sealCursor(ctx context.Context, listing kv.Key, position string) (string, error) {
@@ -49,6 +66,9 @@ func (s *Session) openCursor(ctx context.Context, listing kv.Key, plainMark, cur
 	data, err := base64.RawURLEncoding.DecodeString(cursor[1:])
 	switch {
 	case err == nil && strings.HasPrefix(cursor, plainMark):
+		if !s.opensPlain(ctx) {
+			return "", errPlainCursor
+		}
 		return string(data), nil
 	case err != nil || !strings.HasPrefix(cursor, sealedMark):
 		return "", ErrBadCursor

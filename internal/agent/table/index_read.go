@@ -1,8 +1,8 @@
 package table
 
 import (
+	"cmp"
 	"context"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"reflect"
@@ -128,19 +128,34 @@ func (r indexReader[T]) read(ctx context.Context, from kv.Key, want int) ([]kv.R
 	return entries, records, err
 }
 
-// CursorAt returns the cursor of a page that begins at the given values of the first ordering fields.
-func (x *Index) CursorAt(values []any) (cursor string, err error) {
-	x.table.defineIndexes()
+// CursorAt returns the cursor of a page that begins at the given values of the first ordering fields. Group is as for List.
+func (x *Index) CursorAt(ctx context.Context, group any, values []any) (cursor string, err error) {
+	o, err := enter(ctx, x.table, "", false)
+	defer o.end()
+	if err = cmp.Or(err, x.err); err == nil {
+		cursor, err = x.sealAt(ctx, o.Session, group, values)
+	}
+	if err != nil {
+		return "", txn.NoteError(ctx, outcome.Note(ctx, fmt.Errorf("table %q, index by %s: %w", x.table.schema.Name, x.name, err)))
+	}
+	return cursor, nil
+}
+
+func (x *Index) sealAt(ctx context.Context, s *Session, group any, values []any) (cursor string, _ error) {
+	listing, err := x.groupKey(reflect.ValueOf(group).Elem())
+	if err != nil {
+		return "", err
+	}
 	var position []byte
 	for i, value := range values {
 		if i >= len(x.order) || reflect.TypeOf(value) != x.order[i].typ {
-			return "", fmt.Errorf("the index by %s has no ordering field number %d of the type %T", x.options.Group, i+1, value)
+			return "", fmt.Errorf("it has no ordering field number %d of the type %T", i+1, value)
 		}
 		addressable := reflect.New(x.order[i].typ).Elem()
 		addressable.Set(reflect.ValueOf(value))
 		position = x.order[i].appendInOrder(position, addressable)
 	}
-	return plainIndexMark + base64.RawURLEncoding.EncodeToString(position), nil
+	return s.sealCursor(ctx, listing, string(position))
 }
 
 // follow reads the records that did not come with their entries, side by side, and sorts all. Each read waits for a transaction that has locked its record.
