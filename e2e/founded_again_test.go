@@ -42,7 +42,8 @@ func TestBootstrapKnowsThatItsKeyHasHadACluster(t *testing.T) {
 	knownbug.Expect(t, "bootstrap-with-copied-key-has-no-past", wrong)
 }
 
-func TestARestoreOfEverythingRefusesATokenThatWasRevokedSinceTheBackup(t *testing.T) {
+// With no continuous backup, nothing that is left knows of the revocation.
+func TestARestoreRefusesATokenWhoseRevocationWasNeverBackedUp(t *testing.T) {
 	t.Parallel()
 	c := startEmpty(t, local.Options{})
 	c.ok("backup", "managers", "managers.zip")

@@ -52,11 +52,19 @@ func restoreManagersCommand() *cobra.Command {
 	cmd.MarkFlagsMutuallyExclusive("forget-shards", "take-over")
 	cmd.MarkFlagsMutuallyExclusive("config", "keep-config")
 	return operateAsFounder(cmd, func(ctx context.Context, o operator, mark foundingMark) error {
-		changes, err := o.restoredSettings(ctx, given)
+		backup, err := admin.ReadBackedUpBuild(o.args[0])
 		if err != nil {
 			return err
 		}
-		fmt.Fprintln(o.out, forgottenRevocations)
+		changes, err := o.restoredSettings(ctx, backup, given)
+		if err != nil {
+			return err
+		}
+		revoking, err := o.restoredRevocations(ctx, backup)
+		if err != nil {
+			return err
+		}
+		changes = append(changes, revoking...)
 		if *takeOver {
 			err = o.TakeOver(ctx, o.args[0], changes...)
 		} else {
@@ -78,11 +86,7 @@ type restoredFiles struct {
 
 // restoredSettings returns the changes that give the backup's build the present settings and secrets. The backup's own
 // may have been replaced since, so they are used only if the operator says to keep them.
-func (o operator) restoredSettings(ctx context.Context, given restoredFiles) (changes []records.Write, _ error) {
-	build, err := admin.ReadBackedUpBuild(o.args[0])
-	if err != nil {
-		return nil, err
-	}
+func (o operator) restoredSettings(ctx context.Context, build admin.BackedUpBuild, given restoredFiles) (changes []records.Write, err error) {
 	text := build.Settings(o.SigningKey)
 	switch {
 	case given.config == "" && len(text) > 0 && !programs.Apart(text) && !given.keepConfig:

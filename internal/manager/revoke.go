@@ -11,13 +11,9 @@ import (
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/enrol"
 	"github.com/placewell/placewell/internal/manager/admin"
-	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
-
-// revokedKey makes revocations as durable as any decision, and puts them in backups.
-const revokedKey = records.Key[*pki.Revocations]("revoked")
 
 const (
 	// spreadEvery is how often the leader exchanges lists with every manager and store, and spreadFor how long each has to answer.
@@ -46,7 +42,7 @@ func newRevoker(r *leaderState) *revoker {
 
 // loggedRevocations leaves out those of a backup that was taken under other credentials.
 func (m *manager) loggedRevocations() (*pki.Revocations, error) {
-	logged, err := revokedKey.Get(m.group.State())
+	logged, err := admin.RevokedKey.Get(m.group.State())
 	return m.Authority.Own(logged), err
 }
 
@@ -101,7 +97,7 @@ func (v *revoker) log(subjects ...pki.Subject) error {
 		return fmt.Errorf("a cluster can hold at most %d revocations", maxRevoked)
 	}
 	if next != logged {
-		if err := v.commit(revokedKey.Set(next)); err != nil {
+		if err := v.commit(admin.RevokedKey.Set(next)); err != nil {
 			return err
 		}
 	}

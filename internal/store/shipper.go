@@ -72,6 +72,8 @@ type shipper struct {
 	managers pki.Cluster
 	// removals marks the shards whose removal it has noted in the archive.
 	removals [kv.MaxShards]bool
+	// revoked is the list of revocations that it has noted there.
+	revoked *pki.Revocations
 	// joinedAt is the instant at which the chain ended before it added any.
 	joinedAt kv.Instant
 	// last is the segment that it put last, and mended rings when the log goes on after a failure.
@@ -268,6 +270,11 @@ func (s *shipper) shipLog(ctx context.Context) error {
 	}
 	for more := true; more && err == nil; {
 		more, err = s.shipSegment(ctx, end)
+	}
+	if revoked := s.peers.Revocations(); err == nil && revoked != s.revoked {
+		if err = s.archive.NoteRevocations(ctx, revoked); err == nil {
+			s.revoked = revoked
+		}
 	}
 	return err
 }

@@ -1,11 +1,11 @@
 # A restore of everything lets a revoked admin in
 
-This bug is open. One fix was made and taken out again before it was released.
+This is fixed for a cluster with a continuous backup. An earlier fix was taken out again before it was released.
 
 - **Found by:** a tester, which is a model.
 - **How it shows:** An admin is revoked after the managers' backup. The whole cluster is lost and restored, and that admin exports the program's records.
   Join tokens and members' certificates come back in the same way.
-- **Cause:** Revocations are in the managers' state and in the members' directories, so no backup of the store has them. Restored managers ask the store and the nodes for later ones.
+- **Cause:** Revocations are in the managers' state and in the members' directories, and no backup of the store had them. Restored managers ask the store and the nodes for later ones.
   With nobody left to ask, they take it that there were none.
 - **What failed:** In 11131aa2, managers that no shard and no node had outlived revoked every operator's certificate from before the restore, except the restorer's.
   They did so with ordinary entries in the list, which spread, merge and cannot be undone. Another tester, also a model, found two ways in which that locked rightful operators out:
@@ -16,17 +16,28 @@ This bug is open. One fix was made and taken out again before it was released.
 
   Both follow from documented procedures, so they were worse than this bug. No time was left to test a new design, and we removed the mechanism. A second `bootstrap` still
   [counts as a restore](refounded-managers-overlook-old-machine.md).
-- **Fixes left to try:** None has been built. The first two are the second tester's, and the removed mechanism would need both.
-  1. Tie the entries to the lineage that made them, so that no other cluster enforces them. That needs care, since a real restore with `--forget-shards` begins a lineage too.
-  2. With no shard map, go on refusing other operators without revoking them, until the first `shard add` or `shard form` shows whether the store has a past. Store servers must be able to join meanwhile.
-     The procedures would start surviving nodes before the restore, except with `--forget-shards`, and a notice would say when operators have been revoked.
-  3. Write the list into the shards' rows, so that both kinds of backup of the store carry it. A file or an instant from before the revocation would still lack it,
-     and earlier credentials would have to be refused until the store was restored.
-- **What the first two would leave:**
-  - Join tokens and members' certificates. A restore of everything starts empty servers with the old tokens, before any backup of the store can be read, so the third fix is too late for those servers as well.
-    The managers see the same bytes whether or not that token was revoked after their backup, and whether the real servers are lost or only switched off. They can refuse both or neither.
-    Refusing both is sound, but would make every such restore wait until each host has been given a new token.
-  - A certificate's date is that of the host which made it, so one from a host whose date is ahead looks new for that much longer.
-  - A node that was away during a revocation counts as a witness, although it does not know of it.
-- **Tests:** `TestARestoreOfEverythingRefusesAnOperatorWhoWasRevokedSinceTheBackup` and `TestARestoreOfEverythingRefusesATokenThatWasRevokedSinceTheBackup` are expected failures.
-  `TestARehearsalRevokesNobody`, `TestManagersThatNobodyCanInformKeepTheirOperators` and `TestManagersThatANodeInformsKeepTheirOperators` guard against locking operators out.
+- **Fix:** The revocation now survives, so nobody has to be refused on suspicion. Each shard's leader writes its list to the continuous backup's target, outside any chain, so neither `--at` nor the retention affects it.
+  `restore managers` finds the target in the managers' backup, and puts the entries that have the managers' proofs into the restored state. So they are in force before the first server or machine joins.
+  It refuses a restorer who has been revoked, since the managers would serve nobody. A target that it cannot read holds up nothing. `restore store TARGET` then gives the managers the lists.
+- **Locking nobody out:** Only what an operator has revoked is ever refused. These three rules keep that so.
+  - `restore managers` reads only a target with the label of the backup's own store, since a rehearsal's may have the same path.
+  - Managers take the lists of `restore store` only if their last restore found no store to inform them. So a rehearsal's target revokes nobody in a cluster that has lost nothing.
+  - Those late lists leave out machines and store servers. One that has joined since the restore has the generation of its revoked namesake, and would be shut out with it.
+    The managers log what they left out, so that a second restore does not read it from the target again.
+- **Options that lost:** None was built.
+
+  | Option | Why not |
+  | --- | --- |
+  | Refuse all earlier operators, in one lineage only, or until the store shows its past | Rightful operators need new files after every restore of everything. Tokens and members are not covered, unless each host is given a new token too. |
+  | A row of the store, which a file would carry too | It is read only after the servers and machines have joined, which is too late for tokens and members. An earlier instant lacks it. |
+  | A file beside the credential of whoever revokes | It misses every other operator's revocations. |
+
+- **What is left:**
+  - With no continuous backup, nothing that survives knows of the revocation. The managers see the same bytes for a revoked operator and a rightful one, and can refuse both or neither.
+    The same goes for a revocation in the last second, and for a target that only servers of v0.9.0 have written.
+  - If `restore managers` cannot read the target, revoked operators and tokens work until `restore store`, and revoked members until they are revoked again.
+    If that store is then restored from a file, a later restore of the managers can refuse a member that had taken a revoked name meanwhile. It joins again with an empty directory.
+  - A rehearsal without `--forget-shards`, which the manual forbids, writes its own revocations to the real target.
+- **Tests:** `TestARestoreOfEverythingRefusesAnOperatorWhoWasRevokedSinceTheBackup`, `TestARestoreOfEverythingRefusesATokenThatWasRevokedSinceTheBackup` and `TestAMovedTargetRevokesOperatorsAndNoNewMachine` fail without the fix.
+  The first two used to have no continuous backup. Those forms remain as the expected failures `TestARestoreRefusesAnOperatorWhoseRevocationWasNeverBackedUp` and `TestARestoreRefusesATokenWhoseRevocationWasNeverBackedUp`.
+  `TestARehearsalRevokesNobody`, `TestOnlyManagersThatNobodyInformedTakeATargetsRevocations`, `TestManagersThatNobodyCanInformKeepTheirOperators` and `TestManagersThatANodeInformsKeepTheirOperators` guard against locking operators out.

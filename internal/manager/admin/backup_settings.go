@@ -4,7 +4,10 @@ import (
 	"archive/zip"
 	"bytes"
 	"fmt"
+	"io"
 	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager/records"
@@ -17,6 +20,10 @@ import (
 const (
 	RolloutsKey = records.Key[*rollout.State]("rollouts")
 	ReleaseKeys = records.Family[*control.Release]("release")
+	// RevokedKey makes revocations as durable as any decision, and puts them in backups.
+	RevokedKey = records.Key[*pki.Revocations]("revoked")
+	// RecalledKey has the lists that OpRecallRevocations has judged. What it left out must not return with a later restore.
+	RecalledKey = records.Key[*pki.Revocations]("revocations-recalled")
 )
 
 // A BackedUpBuild is the build that served when the managers were backed up. A restore deploys it again.
@@ -26,6 +33,8 @@ type BackedUpBuild struct {
 	release control.Release
 	// Secrets are the cluster's, whether or not the build names them.
 	Secrets Secrets
+	// values is the managers' whole state.
+	values map[string][]byte
 }
 
 // ReadBackedUpBuild reads the backup at path. If no build served, the result is one that has no settings.
@@ -48,6 +57,7 @@ func (b *BackedUpBuild) read() error {
 		return err
 	}
 	values := map[string][]byte{}
+	b.values = values
 	keep := func(key, value []byte) error {
 		values[string(key)] = bytes.Clone(value)
 		return nil
@@ -66,6 +76,15 @@ func (b *BackedUpBuild) read() error {
 	}
 	b.release, err = records.Decode[control.Release](values[string(ReleaseKeys.Key(b.origin))])
 	return err
+}
+
+// Get implements replica.Getter for the backup's state.
+func (b BackedUpBuild) Get(key []byte) ([]byte, io.Closer, error) {
+	value, has := b.values[string(key)]
+	if !has {
+		return nil, nil, pebble.ErrNotFound
+	}
+	return value, io.NopCloser(nil), nil
 }
 
 // Served reports whether any build served.

@@ -42,6 +42,12 @@ func (s Subject) IsName() bool {
 	return kind != "certificate" && kind != "token"
 }
 
+// IsMember reports whether the subject is the name of a machine or a server, which another may take after its revocation.
+func (s Subject) IsMember() bool {
+	kind, _, _ := strings.Cut(string(s), " ")
+	return s.IsName() && !Role(kind).Operator()
+}
+
 // Revocations counts how often each subject has been revoked. A value never changes, and nil is the empty list.
 //
 // A certificate is valid only while its generation is at least its name's count. A join with a token gets the
@@ -95,6 +101,16 @@ func (r *Revocations) Merge(other *Revocations) *Revocations {
 		}
 	}
 	return merged
+}
+
+// Without returns r without the subjects that drop chooses.
+func (r *Revocations) Without(drop func(_ Subject, count uint64) bool) *Revocations {
+	if r == nil {
+		return nil
+	}
+	counts := maps.Clone(r.Counts)
+	maps.DeleteFunc(counts, drop)
+	return new(Revocations).Merge(&Revocations{Counts: counts, Proofs: r.Proofs})
 }
 
 // Prove returns r with a proof of every count, or r itself if it has them. Managers that have

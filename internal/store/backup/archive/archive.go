@@ -8,6 +8,7 @@
 //	histories/outlived-NAME-NAME           the first of two notes went on, although the second claims its place
 //	histories/writer-TERM-PROCESS-CHAIN    the leader that adds to a chain
 //	orders/GIVEN-RETENTION                 an order that the shards have carried out
+//	revoked/HASH                           the credentials that the shards' servers know to be revoked
 //	CHAIN/files/HASH-INSTANT               a file of the shard's database, which bases share
 //	CHAIN/bases/INDEX-INSTANT              a base: the names and objects of all its files at one moment
 //	CHAIN/log/AFTER-LAST-INSTANT-STATE     a segment: the commands in some entries of the log
