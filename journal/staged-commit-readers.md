@@ -26,11 +26,23 @@ The rows that are marked as changed have new tests. The others rest on reading, 
 
 ## `recover` from a member that lags
 
-The other shards enter the new generation before the recovered one serves, so each claim is trimmed first, and a retry is told `unknown` and never `aborted`. This was read, and not run on real servers.
+The other shards enter the new generation before the recovered one serves, so each claim is trimmed first, and a retry is told `unknown` and never `aborted`. That part was read, and not run.
 
 - If the recovered shard has lost a write that went beside the commit, and the commit is still staged, it is aborted whole.
 - If it is the deciding shard, and has gone back to where the commit was staged, the others may have applied their writes and deleted their locks. The search then misses those, and drops the rest. The transaction is half applied.
   A write that was applied and one that never landed leave the same rows, so no reader could tell them apart. A member that lagged by one more entry would give the same half, as it did before commits were staged, and the manual lists it among the losses that `recover` accepts.
+
+`TestARecoveryFromAMemberThatLagsLeavesTransactionsWhole`, an expected failure, shows both on real servers: from a member that has the staged commit, and from one with no trace of the transaction.
+Each time, three of its eight records are new and five are old. None of these fixes was built:
+
+| Option | Why not |
+| --- | --- |
+| Commit a staged transaction of an earlier generation, although a write is missing | It is right if that write was applied, and half applies the transaction if the write was refused or lost on its way. The rows are the same in both cases. |
+| Have each shard remember the transactions that it has applied | It settles the staged case, for a row more in every commit across shards, which must stay for as long as any member may lag. With no trace of the transaction, the recovered shard's writes exist nowhere. |
+| Keep every write of a transaction on each of its shards, and make the lost ones again | It multiplies a commit's bytes, again for as long as a member lags. A write may rest on a lost one from outside the transaction, as a take does on a give, so it may not be possible to make it. |
+| Take the other shards back to the member's last instant | It is the only one that gives a state in which the store has been. It needs their past, and loses writes that healthy shards have confirmed. |
+
+The last is what `restore store TARGET --replace` does with a continuous backup, which usually has more than a member that lags.
 
 ## Options
 
