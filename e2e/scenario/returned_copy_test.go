@@ -4,14 +4,12 @@ package scenario
 
 import (
 	"bytes"
-	"errors"
 	"os"
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/manage"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 	"github.com/placewell/placewell/internal/trial/local"
@@ -29,23 +27,28 @@ func TestARestoreBringsBackNoErasedValueInADeletedCopy(t *testing.T) {
 	withCopy := r.archivedNow(target)
 	r.ok("tables", "delete", "before")
 	must.Pass(t, r.deploy(r.binary("nophone"), "--erase", "contacts:Phone", "--allow-breaking", "--judge-for", "0"))
-	r.ok("restore", "store", target, "--at", withCopy, "--replace")
 
 	store := manage.NewClient(&rpc.Dialer{Credential: must.Have(r.authority().Issue(pki.Process, "test"))(t)}, 1)
 	defer store.Close()
 	store.SetMap(r.status().Stores)
-	hasPhone := func(table string) bool {
-		return bytes.Contains(must.Have(store.Get(t.Context(), kv.Key{Space: table, Name: "k"}))(t).Value, []byte("SECRET"))
+	has := func(table, text string) bool {
+		return bytes.Contains(must.Have(store.Get(t.Context(), kv.Key{Space: table, Name: "k"}))(t).Value, []byte(text))
 	}
-	must.Eventually(t, "the table itself is swept", func() bool { return !hasPhone("contacts") })
-	var wrong error
-	if hasPhone("before") {
-		wrong = errors.New("the copy has the erased phone")
+	restore := func() {
+		r.ok("restore", "store", target, "--at", withCopy, "--replace")
+		must.Eventually(t, "the table and its copy are swept", func() bool { return !has("contacts", "SECRET") && !has("before", "SECRET") })
+		if !has("before", "kept") {
+			t.Error("the copy has lost its other field")
+		}
 	}
-	knownbug.Expect(t, "restored-copy-keeps-erased-values", wrong)
-
+	restore()
 	r.says(r.try("export", "before"), "tables delete before")
-	if r.ok("tables", "delete", "before"); hasPhone("before") {
-		t.Error("the copy has the phone after its second deletion")
+	if r.ok("tables", "delete", "before"); has("before", "kept") {
+		t.Error("the copy is there after its second deletion")
 	}
+
+	// A new copy under that name has no phone, but the first one returns in its place.
+	r.ok("restore", "table", "contacts", target, "--at", withCopy, "--as", "before")
+	r.archivedNow(target)
+	restore()
 }

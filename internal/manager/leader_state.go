@@ -197,6 +197,7 @@ func (r *leaderState) run() {
 	r.jobs.Go(r.inventory.run)
 	r.jobs.Go(r.stores.Run)
 	r.jobs.Go(r.stores.WatchImports)
+	r.jobs.Go(r.stores.SweepReturnedCopies)
 	r.jobs.Go(r.healer.run)
 	r.jobs.Go(r.watchPaths)
 	r.jobs.Go(r.watchHearing)

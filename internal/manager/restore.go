@@ -52,6 +52,7 @@ func (r *leaderState) finishRestore(state *rollout.State, shards *kv.Map, restor
 		holderKeys.Key(lease.Stranger).Set("machines from before the restore"),
 		records.Restored.Delete(),
 		storekeeper.DoubtBackupPlan(),
+		storekeeper.ForgetDeletedCopies(),
 		restoreEpochKey.Set(replica.RecoveryEpoch(r.term)),
 	}
 	// A group that is founded from a backup begins its epochs anew.

@@ -68,6 +68,24 @@ func (c *Catalog) returnedCopy(table string) string {
 	return ""
 }
 
+// SweepingCopy returns the uses that take the fields which were erased from its origins out of a copy that has records, and that no
+// version has declared. It does not look beyond an origin that one has, whose name may have been given to a new table.
+func (c *Catalog) SweepingCopy(table string) (uses []Use) {
+	if len(c.Held[table]) == 0 {
+		return nil
+	}
+	h := c.Histories[table]
+	for range c.Histories {
+		if _, declared := c.last(table); declared || c.Declares(table) || c.Histories[table].CopyOf == "" {
+			break
+		}
+		if table = c.Histories[table].CopyOf; len(c.Histories[table].Erasures) > 0 {
+			uses = append(uses, c.ErasingCopy(table, h))
+		}
+	}
+	return uses
+}
+
 // checkReturnedCopies refuses a build that would read erased values from such a copy.
 func (c *Catalog) checkReturnedCopies(tables []Table) error {
 	return eachTable(tables, func(t Table) error {

@@ -61,6 +61,13 @@ func TestAFieldIsNotErasedWhileACopyOfItsTableKeepsIt(t *testing.T) {
 		if tables := c.Summaries(3); !strings.Contains(tables[0].Withheld, "tables delete before") || tables[1].Withheld != "" {
 			t.Errorf("with a copy of %s, commands are told %+v", origin, tables)
 		}
+		if uses := c.SweepingCopy("before"); len(uses) != 1 || uses[0].Erasures[0].Path != "Note" || c.SweepingCopy("orders") != nil {
+			t.Errorf("a copy of %s is swept with %+v", origin, uses)
+		}
+	}
+	c.Last = map[string]Table{"before": both[0]}
+	if uses := c.SweepingCopy("before"); uses != nil {
+		t.Errorf("the managers sweep a table that a version has declared, with %+v", uses)
 	}
 
 	c = copied("orders") // It is from before the field was added.

@@ -293,6 +293,9 @@ func anyHeard(topology *manage.Topology) bool {
 func (k *Keeper) NoteCopiedTable(ctx context.Context, table admin.CopiedTable) (none struct{}, _ error) {
 	k.leader.Deciding.Lock()
 	err := k.leader.Advance(k.leader.Rollouts().Copied(table.Name, sealOf(kv.Inspection{Seal: table.Seal}).Histories[table.From]))
+	if err == nil && table.From == "" {
+		err = k.noteDeletedCopy(table.Name)
+	}
 	k.leader.Deciding.Unlock()
 	// The new history is being copied to the seals meanwhile.
 	for again := err == nil; again; again = errors.Is(err, manage.ErrSealBroken) {
