@@ -52,6 +52,19 @@ A leader that is replaced before its second reading proves nothing. I did not co
 
 It costs each leader one more call a second to each store server, and each batch one more row to read. I did not time that.
 
+## Offering only quiet instants
+
+One exact rule needs no wait. An instant is offered only if no shard's last commit before it lies within the uncertainty of another's first commit after it.
+It was tried on the commits of the simulation, for 60 s with a round trip of 8 ms and one shard's clocks 4 ms ahead, so the uncertainty was 18 ms. The present rule left 2 ms of disorder in each run, and this one left none.
+
+| Commits a second on each shard | Instants offered with two shards | Longest gap | With three | Longest gap |
+| --- | --- | --- | --- | --- |
+| 10 | 98% | 30 ms | 93% | 58 ms |
+| 125 | 9% | 0.9 s | 1.2% | 5.1 s |
+| 500 | none | the whole run | none | the whole run |
+
+A busy store would have no instant to restore, so it was not kept. To make the quiet instants, a shard must hold its answers, which is the barrier above.
+
 ## Wrong guesses
 
 - The first simulation let a new leader commit before it had asked for the time, and let each shard take another's time from whichever server answered last. It then offered too little. Both were faults of the model.
