@@ -213,9 +213,23 @@ func (s *search) adopt(p *path) {
 	}
 	p.found = time.Now()
 	if old := s.path.Swap(p); old != nil && old.conn != p.conn {
-		old.conn.Close() // What waits on it is sent again, along p.
+		s.abandon(old)
 	}
 	s.end()
+}
+
+// abandon has what waits on a former path sent again. A server that has handed over its lead refuses that by itself, and
+// goes on to relay receipts on the same connection. So the connection is closed only if it has to be.
+func (l *link) abandon(old *path) {
+	if !old.takesPosts() || !old.conn.Responsive() || old.conn.Lagging() {
+		old.conn.Close()
+		return
+	}
+	time.AfterFunc(quietFor, func() {
+		if p := l.path.Load(); old.conn.InFlight() > 0 && (p == nil || p.conn != old.conn) {
+			old.conn.Close()
+		}
+	})
 }
 
 // unreachableAfter is how long a shard may be silent before it counts as out of reach.
