@@ -107,6 +107,31 @@ func TestAGatewayCommitsDeferredWritesThatWereNotPosted(t *testing.T) {
 	})
 }
 
+// A staleStore has yet to learn of the deciding shard's new leader.
+type staleStore struct{ *legStore }
+
+func (s staleStore) Leader(key kv.Key) (kv.Leader, bool) {
+	return 2 - kv.Leader(s.LikelyOwner(key.Slot())), true
+}
+
+func (s staleStore) Post(w kv.Write, leader kv.Leader, p kv.Posting) bool {
+	own, _ := s.Leader(w.Key)
+	return own == leader && s.legStore.Post(w, leader, p)
+}
+
+func TestAGatewayAwaitsNoLegThatAChangeOfLeaderLeftUnsent(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := newLegRig(t, kv.StepGive, [2]postFate{})
+		r.processStore = staleStore{&legStore{postingStore: r.ofProcess}}
+		began := time.Now()
+		r.mustBook("k", "booked")
+		if took := time.Since(began); took >= kv.ReceiptTimeout {
+			t.Errorf("the request took %v", took)
+		}
+		r.wantCounters(1)
+	})
+}
+
 // A refillingStore gives to a counter as soon as a take from it has fallen short.
 type refillingStore struct{ kv.Store }
 

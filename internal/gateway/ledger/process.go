@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/field"
@@ -123,10 +124,12 @@ func (o *overlap) postLegs(legs []kv.Leg) (receipts int) {
 			return 0
 		}
 	}
-	for i := range legs {
-		if i == len(legs)-1 {
-			leaders[i] = o.leader
-		}
+	order := slices.All(legs)
+	// The deciding leg stays unsent if the gateway knows another leader. Had the others gone, the gateway would wait for its receipt.
+	if last := len(legs) - 1; last >= 0 && leaders[last] != o.leader {
+		leaders[last], order = o.leader, slices.Backward(legs)
+	}
+	for i := range order {
 		if !o.post(i, legs[i].Write, &legs[i].Step, leaders[i]) {
 			break
 		}
