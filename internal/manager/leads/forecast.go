@@ -1,6 +1,7 @@
 package leads
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -135,10 +136,17 @@ func (f *forecast) bestMove() (best Move, found bool) {
 				continue
 			}
 			before, after := f.compare(from, to)
+			flees := from.suddenlyStarved(f.now) && to.usage.Stalled < stalledShare/2 && !math.IsInf(to.host.remembered(f.now), 1)
+			if flees {
+				_, before = from.extremes(f.now)
+				_, after = to.extremes(f.now)
+			}
 			after += (f.extra[to.host] + f.cost(from, to) + f.sideCost(from, to)) / float64(to.usage.Cores)
 			before += f.extra[from.host] / float64(from.usage.Cores)
-			after = max(after, to.host.remembered(f.now))
-			returns := to.host.memory > 0 && f.now.Sub(to.host.lost) < longestMemory
+			if !flees {
+				after = max(after, to.host.remembered(f.now))
+			}
+			returns := flees || to.host.memory > 0 && f.now.Sub(to.host.lost) < longestMemory
 			gain := before - after
 			if from.unfit {
 				gain = unfitLoad - min(after, unfitLoad/2)

@@ -8,7 +8,8 @@
 //
 // Two things keep leads from going back and forth. A load is the median of recent readings, so
 // a burst moves nothing. And a host that has given up a lead is remembered to have the load that
-// it had then, so a wrong prediction is not repeated.
+// it had then, so a wrong prediction is not repeated. Neither holds a lead on a host that a hypervisor
+// has just begun to starve.
 package leads
 
 import (
@@ -242,6 +243,12 @@ func (s *server) median(now clock.Time) float64 {
 	sorted := slices.SortedFunc(slices.Values(s.readings), func(a, b reading) int { return cmp.Compare(a.load, b.load) })
 	lowest, highest := s.extremes(now)
 	return min(max(sorted[len(sorted)/2].load, lowest), highest)
+}
+
+// suddenlyStarved reports whether a leader that has long had room is now stalled for much of its time. That is not the
+// lead's doing, so it will not follow the lead. A few seconds of it would delay more requests than many moves do.
+func (s *server) suddenlyStarved(now clock.Time) bool {
+	return s.usage.Stalled >= stalledShare && s.watchedFor(now, longWindow) && s.median(now) < 1
 }
 
 // remember notes that the server lost a lead, or failed to take one. If nobody had asked it to

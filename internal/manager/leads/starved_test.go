@@ -39,3 +39,49 @@ func TestAStarvedLeaderSoonTriesAFailedHandOverAgain(t *testing.T) {
 		t.Errorf("after %d tries, the starved host still leads", w.moves)
 	}
 }
+
+// A hypervisor starves each leader's host in turn, for ten seconds at a time.
+func TestALeadLeavesASuddenlyStarvedHostAtTheFirstReading(t *testing.T) {
+	t.Parallel()
+	forSeeds(t, 10, func(t *testing.T, seed uint64) {
+		w := newWorld(t, seed, 3, 1, 1)
+		for spell := range 20 {
+			w.run(30 * time.Second)
+			starved := w.leaders[0]
+			w.hosts[starved].stalled = 0.5
+			if w.run(time.Second); w.leads(starved) > 0 {
+				t.Fatalf("the lead stayed through the first second of spell %d", spell)
+			}
+			w.run(9 * time.Second)
+			w.hosts[starved].stalled = 0
+		}
+		if w.moves != 20 {
+			t.Errorf("20 spells caused %d moves", w.moves)
+		}
+	})
+}
+
+func TestStallsThatAreSharedOrFollowTheLeadDoNotChaseIt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 3, 1, 1)
+	w.run(time.Minute)
+	for _, h := range w.hosts {
+		h.stalled = 0.5
+	}
+	if moves := w.run(time.Minute); moves > 0 {
+		t.Errorf("the servers share their cores, and the lead moved %d times", moves)
+	}
+	for _, h := range w.hosts {
+		h.stalled = 0
+	}
+	w.run(time.Minute)
+	for range time.Hour / time.Second { // Each has a quota that only a leader exceeds.
+		for i, h := range w.hosts {
+			h.stalled = 0.5 * float64(w.leads(i))
+		}
+		w.run(time.Second)
+	}
+	if w.moves > 14 { // Each host is tried again after 1, 4 and 16 minutes.
+		t.Errorf("the lead moved %d times in an hour", w.moves)
+	}
+}
