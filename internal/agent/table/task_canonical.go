@@ -16,11 +16,8 @@ import (
 )
 
 // The canonical form of a task's argument is what its ID is derived from. The stored bytes would not do, since they change
-// when a build adds a field. Two values of a type have one form only if no task could tell them apart, and only a zero
-// value has the empty form. Outside systems keep the IDs, so this form must never change.
-
-// emptyCollection is the form of a slice or map that is empty, and not nil. No list of elements is so short.
-var emptyCollection = []byte{0xff}
+// when a build adds a field. Two values of a type have one form only if they are equal, as nil and empty are, or 0 and -0,
+// or one instant in two zones. A zero value has the empty form. Outside systems keep the IDs, so this form must never change.
 
 // canonical returns the canonical form of an addressable value that can be stored. Lacked describes the fields that a Rest in it may hold.
 func canonical(root *part, v reflect.Value, lacked []schema.Field) ([]byte, error) {
@@ -48,14 +45,12 @@ func (c *canonicalizer) of(p *part, v reflect.Value) (form []byte) {
 		return canonicalMarshalled(v)
 	case kind == reflect.Struct:
 		return c.ofStruct(p, v)
-	case isBlank(v):
+	case v.IsZero():
 		return nil
 	case kind == reflect.Pointer:
 		return pair(nil, c.of(p.elem, v.Elem()))
 	case p.elem == nil:
 		return canonicalScalar(v)
-	case v.Len() == 0:
-		return emptyCollection
 	case kind == reflect.Map:
 		var entries [][]byte
 		keys, _ := partsOf(p.typ.Key())
@@ -64,13 +59,8 @@ func (c *canonicalizer) of(p *part, v reflect.Value) (form []byte) {
 		}
 		return joinSorted(entries)
 	}
-	blank := v.Kind() == reflect.Array // Its elements may be zeros that differ only in memory, as a time's can.
 	for i := range v.Len() {
-		elem := c.of(p.elem, v.Index(i))
-		form, blank = field.AppendBytes(form, elem), blank && len(elem) == 0
-	}
-	if blank {
-		return nil
+		form = field.AppendBytes(form, c.of(p.elem, v.Index(i)))
 	}
 	return form
 }
@@ -124,16 +114,12 @@ func canonicalMarshalled(v reflect.Value) []byte {
 	return nil
 }
 
-// canonicalTime has what is stored of a time.
+// canonicalTime leaves out the zone, which may be that of the sender's machine.
 func canonicalTime(t time.Time) []byte {
-	form, z := field.AppendUints(nil, uint64(t.Unix()), uint64(t.Nanosecond())), zoneOf(t)
-	if _, offset := t.Zone(); offset != 0 || z.name != "" {
-		return field.AppendBytes(append(binary.AppendVarint(form, int64(offset)), z.kind), z.name)
-	}
 	if t.IsZero() {
 		return nil
 	}
-	return form
+	return field.AppendUints(nil, uint64(t.Unix()), uint64(t.Nanosecond()))
 }
 
 // canonicalScalar is for one that is not zero.

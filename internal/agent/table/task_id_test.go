@@ -127,24 +127,19 @@ func TestATasksIDDependsOnlyOnWhatItsArgumentSays(t *testing.T) {
 	noon := time.Date(2030, 1, 1, 12, 0, 0, 0, time.UTC)
 	// The tasks of one line are the same, and those of different lines are not.
 	lines := [][]string{
-		{idOf(t, refund{"b1", 5}), idOf(t, laterRefund{Booking: "b1", Amount: 5})},
+		{idOf(t, refund{"b1", 5}), idOf(t, laterRefund{Booking: "b1", Amount: 5}), idOf(t, laterRefund{Booking: "b1", Amount: 5, Parts: []int{}})},
 		{idOf(t, refund{"b1", 6})},
 		{idOf(t, laterRefund{Booking: "b1", Amount: 5, Reason: "late"})},
 		{idOf(t, amounts(1, 2)), idOf(t, amounts(1, 2))},
 		{idOf(t, amounts(2, 1))},
-		{idOf(t, noon), idOf(t, noon.In(time.FixedZone("", 0)))},
-		{idOf(t, noon.In(time.FixedZone("", 3600)))},
-		{idOf(t, noon.In(time.FixedZone("CET", 3600)))},
-		{idOf(t, laterRefund{Booking: "b1", Amount: 5, Parts: []int{}})},
-		{idOf(t, map[string]int{})},
+		{idOf(t, noon), idOf(t, noon.In(time.FixedZone("", 0))), idOf(t, noon.In(time.FixedZone("CET", 3600)))},
 		{idOf(t, map[string]int{"z": 0})},
-		{idOf(t, math.Copysign(0, -1))},
 		{idOf(t, netip.MustParseAddr("10.0.0.1"))},
 		{idOf(t, netip.MustParseAddr("10.0.0.2"))},
 		{idOf(t, noon.Add(1))},
 		{idOf(t, []string{"a", ""})},
 		{idOf(t, []string{"", "a"})},
-		{idOf(t, (*int)(nil))},
+		{idOf(t, (*int)(nil)), idOf(t, map[string]int{}), idOf(t, math.Copysign(0, -1))},
 		{idOf(t, new(int))},
 	}
 	lineOf := map[string]int{}
@@ -169,6 +164,19 @@ func TestATaskThatIsSentAgainAfterAnErrorKeepsItsID(t *testing.T) {
 	t.Parallel()
 	if first, third := idOf(t, "b1"), idOf(t, "b1", outcome.ErrRefused, outcome.ErrUnknown); first != third {
 		t.Errorf("the ID is %s at the first try, and %s at the third", first, third)
+	}
+}
+
+func TestAnAttemptMustNameTasksThatWouldShareAnID(t *testing.T) {
+	t.Parallel()
+	d := DeclareTasks("remind", reflect.TypeFor[time.Time](), Options{Private: true})
+	session := NewSession(Config{Store: memory.New(), Tables: []Any{d}})
+	defer session.Close()
+	ctx := context.WithValue(context.WithValue(t.Context(), SessionKey{}, session), TallyKey{}, new(LocalTally))
+	noon := time.Date(2030, 1, 1, 12, 0, 0, 0, time.UTC)
+	must.Pass(t, Send(ctx, d, noon, Sending{Parent: "parent"}))
+	if err := Send(ctx, d, noon.In(time.FixedZone("CET", 3600)), Sending{Parent: "parent"}); !errors.Is(err, errSentBefore) {
+		t.Errorf("the same instant in another zone gave %v", err)
 	}
 }
 
@@ -226,8 +234,8 @@ func TestTheFieldsInARestCountAsIfTheyWereDeclared(t *testing.T) {
 	)
 	seen := map[string]int{}
 	for i, l := range []line{
-		{}, {Note: "fragile"}, {Count: 3}, {Count: -3}, {Size: 3}, {Paid: new(false)}, {Paid: new(true)}, {Prices: map[string]float64{}}, {Prices: map[string]float64{"a": 0}},
-		{To: []address{}}, {To: []address{{}}}, {To: []address{{Street: "Quay"}}}, {To: []address{{Floor: 1}}}, {Box: [2]int8{0, 1}}, {Seal: []byte{0}},
+		{}, {Note: "fragile"}, {Count: 3}, {Count: -3}, {Size: 3}, {Paid: new(false)}, {Paid: new(true)}, {Prices: map[string]float64{"a": 0}},
+		{To: []address{{}}}, {To: []address{{Street: "Quay"}}}, {To: []address{{Floor: 1}}}, {Box: [2]int8{0, 1}}, {Seal: []byte{0}},
 		{Due: time.Date(2030, 1, 1, 12, 0, 0, 0, time.FixedZone("CET", 3600))},
 	} {
 		l.Item = "crate"
@@ -242,6 +250,10 @@ func TestTheFieldsInARestCountAsIfTheyWereDeclared(t *testing.T) {
 	}
 	if idOf(t, []oldLine{{Item: "crate"}}) != idOf(t, []line{{Item: "crate"}}) {
 		t.Error("empty fields change the ID")
+	}
+	empty := readAs[[]oldLine](t, []line{{Item: "crate", Prices: map[string]float64{}, To: []address{}}})
+	if id, err := idAfter(t, reflect.TypeFor[[]line](), empty); id != idOf(t, []line{{Item: "crate"}}) {
+		t.Errorf("empty collections in a Rest change the ID: %v", err)
 	}
 	refusesID(t, nil, readAs[[]oldLine](t, []line{{Note: "fragile"}}), "not known to be plain data")
 	refusesID(t, reflect.TypeFor[[]sealed](), readAs[[]oldLine](t, []sealed{{Card: salted{"a"}}}), "holds the field Card")
