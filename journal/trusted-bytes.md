@@ -13,7 +13,9 @@ v0.9.0 always kept them, and [lost records at a rotation](bugs/put-after-rollbac
 **The rule.** An `Update` that changes something else keeps the stored bytes. A `Put`, or an `Update` that changes nothing, stores the new ones.
 It is refused if the lengths differ, if a later build has another edition of the type, or if the type's `Understands` does not accept them. Bytes that differ only in order are kept, since protobuf moves unknown fields and no new key does that.
 
-**The cost.** Until the next deploy, such a `Put` is also refused where the difference is harmless, as for an earlier format, or for gob if another process gave the type a longer number. `Understands` ends that.
+**Deploys after a rollback** [stay behind](bugs/settings-deploy-after-rollback-drops-trusted.md) while they have its binary, or its edition of a type that the later build had changed.
+
+**The cost.** While a version is behind, such a `Put` is also refused where the difference is harmless, as for an earlier format, or for gob if another process gave the type a longer number. `Understands` ends that.
 
 **What is left.** A later build's addition that changes neither the length nor the edition, such as a new bit, is dropped by such a `Put`. A rotation is the very same write. `TestAPutOfATrustedValueDropsWhatNothingShows` is an expected failure.
 And an `Update` that changes another field rotates no key in such a version, which the manual says.

@@ -14,15 +14,15 @@ import (
 	"github.com/placewell/placewell/state/statetest"
 )
 
-// behindALaterBuild runs test in a draining version, a rollback and a second rollback, over a value that a later build has stored.
+// behindALaterBuild runs test in a draining version, a rollback, a second rollback and a deploy that repeats one, over a value that a later build has stored.
 func behindALaterBuild[T any](t *testing.T, value T, trust state.Option, test func(t *testing.T, old context.Context, table *state.Table[T])) {
-	for rollbacks, name := range []string{"draining", "rollback", "rollback once the later build is forgotten"} {
+	for rollbacks, name := range []string{"draining", "rollback", "rollback once the later build is forgotten", "deploy of the rollback's build"} {
 		t.Run(name, func(t *testing.T) {
 			store, table, later := statetest.NewStore(t), statetest.NewTable[T]("t", trust), statetest.NewTable[T]("t", trust)
 			old := store.Deploy(table).Context()
 			asBuild(true, func() { must.Pass(t, later.Put(store.Deploy(later).Context(), "k", value)) })
 			for i := range rollbacks {
-				if i > 0 {
+				if i == 1 {
 					store.Deploy(statetest.NewTable[int]("other"))
 				}
 				old = store.Deploy(table).Context()
@@ -70,6 +70,22 @@ func TestATrustedTypeThatALaterBuildHasChangedIsNotStoredAnew(t *testing.T) {
 		}
 		expectOfNewBuild(old, t, badges, badge{5})
 	})
+}
+
+func TestAFixThatFollowsARollbackKeepsWhatTheLaterBuildAdded(t *testing.T) {
+	type member struct {
+		Visits int
+		Badge  badge
+	}
+	declare := func() *state.Table[member] { return statetest.NewTable[member]("t", state.TrustMethods[badge]()) }
+	store, first, later, fix := statetest.NewStore(t), declare(), declare(), declare()
+	store.Deploy(first)
+	asBuild(true, func() { must.Pass(t, later.Put(store.Deploy(later).Context(), "k", member{Badge: badge{5}})) })
+	store.Deploy(first)
+	store.Settle()
+	ctx := store.Deploy(fix).Context()
+	must.Pass(t, change(ctx, fix, func(m *member) { m.Visits++ }))
+	expectOfNewBuild(ctx, t, fix, member{1, badge{5}})
 }
 
 // The same write moves a value that encrypts itself to a new key.

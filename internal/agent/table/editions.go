@@ -45,7 +45,7 @@ func WithEditionsOf(described []schema.Table, tables []Any, build func() uint64)
 			if t.Trusted == nil {
 				t.Trusted = map[string]uint64{}
 			}
-			t.Trusted[typ.String()] = editionOf(typ)
+			t.Trusted[typ.String()], t.Build = editionOf(typ), build()
 		}
 		slices.Sort(t.Varying)
 		t.Varying = slices.Compact(t.Varying)

@@ -88,11 +88,11 @@ func (p *preserver) readOld() {
 	p.readings, p.declared = map[*node]*reading{}, map[*node]bool{}
 	rd := reader{own: p.use.Own}
 	for _, n := range p.old.marshalled {
-		if n.data == nil || written[spelling{n.typ, string(n.data)}] || p.trusts(n) && !p.use.Superseded {
+		if n.data == nil || written[spelling{n.typ, string(n.data)}] || p.trusts(n) && !p.isSuperseded(n) {
 			continue
 		}
 		r := rd.readAgain(n.part, n.data)
-		mayRespell := !p.use.Superseded && r.understood
+		mayRespell := !p.isSuperseded(n) && r.understood
 		if !r.understood || !bytes.Equal(r.again, r.stored) && (!mayRespell || n.isInKey()) {
 			p.readings[n], p.declared[n] = r, r.understood && saysItUnderstands(n.unmarshal(n.data), n.data)
 		}

@@ -9,6 +9,12 @@ import "slices"
 //   - An Update of something else keeps them.
 //   - A Put, or an Update that changes nothing, stores the new ones, and is refused if anything shows that the old ones may hold more.
 
+// isSuperseded reports whether a stored value may be what a later build's methods wrote.
+func (p *preserver) isSuperseded(n *node) bool {
+	_, isBehind := p.use.Behind[n.typ.String()]
+	return p.use.Superseded || isBehind
+}
+
 // mayHoldMore reports whether anything shows that the stored bytes of a trusted value are more than another spelling of it.
 func (p *preserver) mayHoldMore(n *node, r *reading) bool {
 	_, denies := n.unmarshal(n.data).(Understander)

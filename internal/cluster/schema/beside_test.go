@@ -1,13 +1,11 @@
 package schema
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 // ordersWith declares a table whose lines have a Rest and the given fields, and whose address marshals itself.
@@ -77,16 +75,43 @@ func TestADeployIsWarnedOfEachChangeThatCanRefuseAWrite(t *testing.T) {
 	}
 }
 
-// A deploy of settings alone is one of these. Its Update then drops what the later build added to a trusted value.
+// A deploy of settings alone is one of these.
 func TestABuildThatIsDeployedAgainAfterItsRollbackIsStillSuperseded(t *testing.T) {
-	var c Catalog
-	cutTo(t, &c, 1, ordersWith(1), Consent{})
-	cutTo(t, &c, 2, ordersWith(2), Consent{})
-	cutTo(t, &c, 3, ordersWith(1), Consent{Rollback: true})
-	cutTo(t, &c, 4, ordersWith(1), Consent{})
-	var wrong error
-	if !c.Policy(4).Uses["orders"].Superseded {
-		wrong = errors.New("it counts as the newest build")
+	type step struct {
+		build, edition uint64
+		rollback       bool
 	}
-	knownbug.Expect(t, "settings-deploy-after-rollback-drops-trusted", wrong)
+	first, grown, methodsOnly := step{build: 1, edition: 1}, step{build: 2, edition: 2}, step{build: 3, edition: 1}
+	back := func(s step) step { return step{s.build, s.edition, true} }
+	for name, test := range map[string]struct {
+		steps           []step
+		behind, changed bool
+	}{
+		"the same binary":                 {[]step{grown, back(first), first, first}, true, true},
+		"another with the same edition":   {[]step{grown, back(first), methodsOnly, first}, true, true},
+		"after a further rollback":        {[]step{grown, back(first), methodsOnly, back(first), methodsOnly}, true, true},
+		"the later build":                 {[]step{grown, back(first), first, grown}, false, false},
+		"a new edition":                   {[]step{grown, back(first), {4, 3, false}}, false, false},
+		"after the rollback was undone":   {[]step{grown, back(first), back(grown), {4, 2, false}}, false, false},
+		"only methods may have differed":  {[]step{methodsOnly, back(first), first}, true, false},
+		"another binary follows that":     {[]step{methodsOnly, back(first), first, methodsOnly}, false, false},
+		"only settings were rolled back":  {[]step{first, back(first), first}, false, false},
+		"the other edition was the older": {[]step{grown, {4, 2, false}, back(grown), {5, 2, false}}, false, false},
+	} {
+		var c Catalog
+		var version uint64
+		for _, s := range append([]step{first}, test.steps...) {
+			version++
+			orders := Table{Name: "orders", Forms: ordersWith(0)[0].Forms, Writable: 1, Build: s.build, Trusted: map[string]uint64{"shop.Address": s.edition}}
+			cutTo(t, &c, version, []Table{orders}, Consent{Rollback: s.rollback})
+			c.Gone(version - 1)
+		}
+		must.Pass(t, c.AdmitRestart(version+1, Consent{}))
+		for _, v := range []uint64{version, version + 1} {
+			use := c.Policy(v).Uses["orders"]
+			if _, behind := use.Behind["shop.Address"]; behind != test.behind || (len(use.Changed) > 0) != test.changed || use.Superseded {
+				t.Errorf("%s: version %d has %+v", name, v, use)
+			}
+		}
+	}
 }

@@ -94,7 +94,8 @@ func (c *Catalog) admit(version uint64, tables []Table, consent Consent) {
 		use := c.use(t, consent)
 		use.Since = c.since(version, t, use)
 		use.Indexes = c.epochs(version, t, consent)
-		use.Ends, use.Own, use.Changed = c.ends(t, use.Indexes), c.own(t), c.changed(t, consent)
+		use.Ends, use.Own, use.Behind = c.ends(t, use.Indexes), c.own(t), c.behind(t, consent)
+		use.Changed = c.changed(t, use.Behind, consent)
 		put(&r.Uses, t.Name, use)
 		if keepFor := c.expiry(t, consent); keepFor > 0 {
 			put(&r.Expiries, t.Name, keepFor)

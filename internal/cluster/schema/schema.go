@@ -75,7 +75,7 @@ type Table struct {
 	Trusted map[string]uint64 `cbor:",omitempty" json:",omitempty"`
 	// Varying names those of the Editions that may write one value in several ways, and lack the method Understands.
 	Varying []string `cbor:",omitempty" json:",omitempty"`
-	// Build is a hash of the binary, if there are such types.
+	// Build is a hash of the binary, if there are such types or trusted ones.
 	Build uint64 `cbor:",omitempty" json:",omitempty"`
 	// ErasesCarried is set by the library of v0.8.0, and by no other.
 	ErasesCarried bool `cbor:",omitempty" json:",omitempty"`

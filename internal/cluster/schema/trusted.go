@@ -1,13 +1,35 @@
 package schema
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // A version that a later build has followed does not store a trusted type's unchanged value anew if that build has changed the type.
 
-// changed returns Use.Changed for a version that is being admitted. A later version's changes are added by changedSince.
-func (c *Catalog) changed(t Table, consent Consent) (types []string) {
-	if !consent.Rollback {
+// behind returns Use.Behind for a version that is being admitted. A rollback falls behind the binary that it replaces.
+// A deploy stays behind if it has the serving binary, or has the serving edition of a type which the later build had changed.
+func (c *Catalog) behind(t Table, consent Consent) (later map[string]uint64) {
+	r, last := c.lastCut(t.Name)
+	if r == nil {
 		return nil
+	}
+	for name, own := range t.Trusted {
+		served := cmp.Or(last.Trusted[name], last.Editions[name])
+		switch edition, wasBehind := r.Uses[t.Name].Behind[name]; {
+		case wasBehind && (consent.Rollback || t.sameBuild(last) || own == served && own != edition):
+			put(&later, name, edition)
+		case consent.Rollback && served != 0 && !t.sameBuild(last):
+			put(&later, name, served)
+		}
+	}
+	return later
+}
+
+// changed returns Use.Changed for a version that is being admitted. A later version's changes are added by changedSince.
+func (c *Catalog) changed(t Table, behind map[string]uint64, consent Consent) (types []string) {
+	if !consent.Rollback {
+		return changedEditions(t.Trusted, behind)
 	}
 	if r, _ := c.lastCut(t.Name); r != nil {
 		types = r.Uses[t.Name].Changed

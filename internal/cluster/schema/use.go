@@ -26,6 +26,8 @@ type Use struct {
 	Own []string `cbor:",omitempty"`
 	// Changed names those of its Trusted types that a later build has in another edition.
 	Changed []string `cbor:",omitempty"`
+	// Behind has those of its Trusted types whose stored values may be those of a build that was rolled back, with that build's edition.
+	Behind map[string]uint64 `cbor:",omitempty"`
 
 	// The rest is only in a Policy, since it changes as other versions come: see beside.
 
