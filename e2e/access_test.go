@@ -153,7 +153,7 @@ func TestAViewerCanOnlyLook(t *testing.T) {
 func TestNothingShowsASettingOrPassesOnAnEscape(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Machines: 1, Lease: time.Second})
-	shown := c.fails(c.deployment(`stuck = "admin:hunter2@db"`)...) + c.fails(c.deployment(`database = "admin:hunter2@db"`, "--patience", "2s")...)
+	shown := c.fails(c.deployment(`stuck = "admin:hunter2@db"`)...) + c.fails(c.deployment(greetsOne+`database = "admin:hunter2@db"`, "--patience", "2s")...)
 	contains(t, shown, "stuck must be true or false", "cannot reach [value of front.database]")
 	for _, command := range []string{"status", "status --json", "history", "history --json", "logs"} {
 		shown += c.ok(strings.Fields(command)...)

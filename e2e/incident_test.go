@@ -105,8 +105,8 @@ func TestAStandbyDoesNothingAndRemembersNothing(t *testing.T) {
 
 func TestARollbackKeepsARotatedKeyAndCanBeUndone(t *testing.T) {
 	c := startIncident(t, "warm")
-	c.ok(c.deploy("newer", "key = \"rotated\"\nfuzzy = true")...)
-	const says = "settings: does not restore front.key; removes front.fuzzy"
+	c.ok(c.deploy("newer", `key = "rotated"`)...)
+	const says = "settings: does not restore front.key"
 	contains(t, c.ok("rollback", "--dry-run"), says)
 	said := c.ok("rollback")
 	contains(t, said, "version 3 restores the build of version 1", says, "to undo it: placewell rollback 2")
@@ -116,13 +116,16 @@ func TestARollbackKeepsARotatedKeyAndCanBeUndone(t *testing.T) {
 	contains(t, c.ok("rollback", "1"), "nothing new to do")
 	expect(t, c.gateway+"/who", "warm rotated")
 
-	contains(t, c.ok("rollback", "2"), "settings: adds front.fuzzy")
+	contains(t, c.ok("rollback", "2"), "settings: no change")
 	expect(t, c.gateway+"/who", "newer rotated")
 	c.ok("rollback", "1")
 	c.ok(c.deploy("plain", "")...)
 	expect(t, c.gateway+"/who", "plain rotated")
 	contains(t, c.ok("rollback", "1", "--with-settings"), "settings: changes front.key")
 	expect(t, c.gateway+"/who", "warm old")
+
+	c.ok(c.deploy("newer", "key = \"rotated\"\nfuzzy = true")...)
+	contains(t, c.fails("rollback"), "front.key may be a key that you have revoked", "--with-settings")
 }
 
 func TestOneModulesOutageDoesNotBlockARollback(t *testing.T) {

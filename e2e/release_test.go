@@ -76,6 +76,9 @@ func TestDeployKeepsSettingsUnlessToldOtherwise(t *testing.T) {
 	}
 }
 
+// greetsOne keeps the text that start deploys. A deploy that removed it along with another change would be refused.
+const greetsOne = "greeting = \"one\"\n"
+
 func TestBadBuildsLeaveTheOldVersionServing(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Lease: shortLease})
@@ -85,7 +88,7 @@ func TestBadBuildsLeaveTheOldVersionServing(t *testing.T) {
 	must.Pass(t, os.WriteFile(filepath.Join(c.dir, "main.go"), []byte("package main\nfunc main() { oops() }\n"), 0o600))
 	contains(t, c.fails("deploy", "."), "undefined: oops")
 	for range 2 { // a repeat is not taken for a success
-		contains(t, c.fails(c.deployment(`broken = true`)...), "dropped", "two and two make five")
+		contains(t, c.fails(c.deployment(greetsOne+`broken = true`)...), "dropped", "two and two make five")
 	}
 
 	contains(t, c.fails("abort"), "no rollout")
@@ -93,7 +96,7 @@ func TestBadBuildsLeaveTheOldVersionServing(t *testing.T) {
 	go func(args []string) {
 		_, stderr, _ := c.try(args...)
 		stuck <- stderr
-	}(c.deployment(`stuck = true`))
+	}(c.deployment(greetsOne + `stuck = true`))
 	must.Eventually(t, "the rollout says what it waits for", func() bool {
 		return strings.Contains(c.ok("history"), "the database is away")
 	})

@@ -28,7 +28,7 @@ func TestSecretsReachNoViewerBackupOrAuditEntry(t *testing.T) {
 	const words, password = "the database is away", "Zq7305918264"
 	c := start(t, local.Options{})
 	viewer := c.operatorAs(t, pki.Viewer, "ann")
-	contains(t, c.fails(c.deployment("stuck = true")...), words)
+	contains(t, c.fails(c.deployment(greetsOne+"stuck = true")...), words)
 	c.fails("deploy", probe, "--config", "[front]\ndatabase = \""+password+"\"")
 	c.fails("deploy", "key = \""+password+"\"")
 	for _, m := range c.Managers {
@@ -65,7 +65,7 @@ func TestACommandThatReadsTheLogsIsAuditedWhileItRuns(t *testing.T) {
 func TestALongQuoteOutlivesItsLeader(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{})
-	c.fails(c.deployment("stuck = true\nverbose = 1700")...)
+	c.fails(c.deployment(greetsOne + "stuck = true\nverbose = 1700")...)
 	for _, m := range c.Managers {
 		m.Kill()
 		must.Pass(t, m.Start())

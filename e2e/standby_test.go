@@ -239,7 +239,7 @@ func TestAStandbyEnds(t *testing.T) {
 // The last deploy's patience is half of the time that a process has to close.
 func TestAGreenThatHangsDoesNotHoldUpTheNextDeploy(t *testing.T) {
 	c := startUnderstudy(t, local.Options{}, `name = "one"`)
-	background(t, c.command(t.Context(), c.release("hangs = true")...))
+	background(t, c.command(t.Context(), c.release("name = \"one\"\nhangs = true")...))
 	must.Eventually(t, "version 2 hangs", func() bool { return strings.Contains(c.ok("logs"), "hanging") })
 	c.ok("abort")
 	c.ok(append(c.release(`name = "three"`), "--patience", "45s")...)

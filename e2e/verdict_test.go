@@ -28,13 +28,14 @@ func TestABadReleaseIsRolledBack(t *testing.T) {
 			t.Parallel()
 			c := start(t, local.Options{Machines: 3})
 			c.keepGreeting()
-			contains(t, c.ok(c.deployment(`greeting = "two"`, "-m", "say two", "--commit", "0123abc")...), "version 2 stands")
-			said := c.fails(c.deployment("greeting = \"secret\"\n"+setting+" = true", "--by", "ann")...)
+			contains(t, c.ok(c.deployment(`greeting = "hunter22"`, "-m", "say two", "--commit", "0123abc")...), "version 2 stands")
+			refusal := c.fails(c.deployment("greeting = \"hunter2\"\n" + setting + " = true")...)
+			contains(t, refusal, "could not be rolled back", "front.greeting", `secrets = "apart"`)
+			said := c.fails(c.deployment("greeting = \"hunter22\"\n"+setting+" = true", "--by", "ann")...)
 			t.Log(said)
 			contains(t, said, "version 3 was judged bad", evidence, "version 4 runs the build of version 2")
-			// The flag was the fault. The text, which may be a rotated key, stays.
-			contains(t, said, "settings: does not restore front.greeting; removes front."+setting)
-			if version := expect(t, c.Machines[0].Gateway+"/greet", "secret"); version != 4 {
+			contains(t, said, "settings: removes front."+setting)
+			if version := expect(t, c.Machines[0].Gateway+"/greet", "hunter22"); version != 4 {
 				t.Errorf("version %d serves", version)
 			}
 			contains(t, c.ok("rollback"), "nothing new to do: version 4", "restores the build of version 2", "0123abc")
@@ -43,9 +44,9 @@ func TestABadReleaseIsRolledBack(t *testing.T) {
 			}
 			history := c.ok("history")
 			t.Log(history)
-			contains(t, history, "say two", "0123abc", "ann", "changes front.greeting; adds front."+setting, "rolled back by 4", "rollback to 2")
-			if strings.Contains(said+history+c.ok("history", "--json"), "secret") {
-				t.Errorf("a value was printed:\n%s%s", said, history)
+			contains(t, history, "say two", "0123abc", "ann", "changes front.greeting", "adds front."+setting, "rolled back by 4", "rollback to 2")
+			if all := refusal + said + history + c.ok("history", "--json"); strings.Contains(all, "hunter2") {
+				t.Errorf("a value was printed:\n%s", all)
 			}
 			contains(t, c.fails("rollback", "two"), "not a version")
 			contains(t, c.ok("rollback", "1", "--dry-run"), "restores the build of version 1")

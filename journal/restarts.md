@@ -41,4 +41,4 @@ A bad release whose secrets are not apart waits for an operator if it changes it
 
 The wrong guess was that the judge makes such a version safe. It sees errors and delays, and a grant that is too wide causes neither. The operator can end the wait for good with `secrets = "apart"`, which tells the runtime what it would otherwise guess.
 
-The step of v0.9.0 that keeps replaced texts can do the same harm, when it undoes a deploy of settings alone or one that adds a setting. It is still there, since bad releases that v0.9.0 undoes would otherwise wait too.
+The step of v0.9.0 that kept replaced texts could do the same harm, when it undid a deploy of settings alone or one that added a setting. It has gone, and [such a deploy is refused instead](secrets-apart.md#refusing-the-deploy).

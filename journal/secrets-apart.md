@@ -32,3 +32,18 @@ the fault. Otherwise a new host could meet an old port. What this gives up is th
 The second plan was tried again later, and [failed](restarts.md#the-earlier-binary-with-the-serving-settings).
 
 The change removed the merge, its writer, the ladder of rollbacks, the nodes' service for asking a binary about settings, and the notice `settings_put_back`.
+
+## Refusing the deploy
+
+That step could still [serve a mixture, or revive a removed key](bugs/rollback-joins-new-texts-to-old-values.md). Every attempt had asked what to do once the release was bad, when nobody is there to ask. The operator is there at the deploy.
+
+| Option | Result |
+| --- | --- |
+| Only stop the mixing | Bad releases that v0.9.0 undoes would go on serving. |
+| Refuse every deploy that withdraws a text | No such file could rotate a key, even in an emergency. |
+| A flag that says which texts may come back | It would repeat, at each deploy, what one line of the file says for good. |
+| **Refuse a judged deploy that no rollback could undo** | Chosen. A rollback serves the earlier file, or the serving one if only its texts differ. |
+
+**The cost.** A program without the line must add it, in a deploy of its own, before it changes an address along with another setting. A rollback by hand across such a deploy, which v0.9.0 or `--judge-for 0` let through, needs `--with-settings`.
+
+**What is left.** A bad deploy that changes nothing but texts waits for an operator, as it did before. So does a deploy that managers of v0.9.0 cut to, and that is judged bad after their upgrade, if it would now have been refused.

@@ -88,7 +88,7 @@ func testProgramsErrorsHoldNoSettingsOrEscapes(t *testing.T) {
 	fullOnly(t)
 	s := startSite(t, "")
 	for i, flaw := range []wire.Flaw{wire.ValidateTells, wire.OpenTells, wire.OpenPanics, wire.CheckTells, wire.JobTells} {
-		said, _ := s.command(s.shipping(wire.New, flaw, fmt.Sprintf(`sk "live" %s/%d`, secret, i))...)
+		said, _ := s.command(s.shipping(wire.New, flaw, fmt.Sprintf(`sk "live" %s/%d`, secret, i), "--judge-for", "0")...)
 		if !strings.Contains(said, "the bank") {
 			t.Errorf("the site %s, and deploy did not give the cause:\n%s", flaw, said)
 		}

@@ -80,6 +80,9 @@ func (r *leaderState) deploy(ctx context.Context, d admin.Deploy) (admin.Rollout
 // accept queues a deploy whose build has been checked, or rehearses it.
 func (r *leaderState) accept(ctx context.Context, request rollout.Request, d admin.Deploy) (admin.Rollout, error) {
 	if d.DryRun {
+		if err := r.checkUndoableNow(request, &d.Release); err != nil {
+			return admin.Rollout{}, err
+		}
 		request.Note.Settings = r.changedSettings(request, &d.Release)
 		return r.rehearse(ctx, request, d.Release)
 	}
@@ -104,6 +107,9 @@ func (r *leaderState) accept(ctx context.Context, request rollout.Request, d adm
 			return admin.Rollout{}, err
 		}
 		return r.describe(next.Last)
+	}
+	if err := r.checkUndoableNow(request, &d.Release); err != nil {
+		return admin.Rollout{}, err
 	}
 	return r.submit(request, d.Release)
 }

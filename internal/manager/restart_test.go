@@ -128,8 +128,9 @@ func TestNoRollbackRevivesARotatedSecretWhoseSettingWasRenamed(t *testing.T) {
 		before.Release.Program.Settings = []string{"m.formerly", "m.mode"}
 		c.deploy("b1", before)
 		c.setKey("leaked")
-		c.deploy("b2", apart(""))
-		must(c.Rollback(t.Context(), admin.Deploy{DryRun: true}, nil))(t)
+		renamed := apart("")
+		renamed.JudgeFor = -1
+		c.deploy("b2", renamed)
 		c.setKey("rotated")
 		_, err := c.Rollback(t.Context(), admin.Deploy{}, nil)
 		c.mentions(err, "m.formerly may be a key that you have revoked")

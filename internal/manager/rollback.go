@@ -129,26 +129,6 @@ func (r *leaderState) aimAt(state *rollout.State, request rollout.Request, asked
 	return a, nil
 }
 
-// withoutReviving returns the settings for a rollback to a release whose secrets are not set apart, and names those whose texts do not go back.
-func (r *leaderState) withoutReviving(state *rollout.State, serving, earlier *control.Release) (config []byte, kept []string, _ error) {
-	now := *serving
-	if now.Config = r.configOf(serving, state.Last+1); admin.IsSealed(now.Config) {
-		return nil, nil, fmt.Errorf("the serving settings are %w", admin.ErrSealed)
-	}
-	withdrawn := admin.Withdrawn(&now, earlier)
-	if withdrawn == nil {
-		return earlier.Config, nil, nil
-	}
-	keeping, mixed := *earlier, false
-	keeping.Config, mixed = admin.KeepTexts(serving, earlier)
-	// A text belongs with the values beside it, as a host does with its port. So those go back without it only if
-	// they are all that can be the fault. And a secret that was copied into a file could not be rotated.
-	if mixed == (serving.Binary == earlier.Binary) && !settings.Apart(serving.Config) && admin.Withdrawn(serving, &keeping) == nil {
-		return keeping.Config, withdrawn, nil
-	}
-	return nil, nil, admin.MayRevive(withdrawn, earlier.Version)
-}
-
 // target returns the origin of the build that a rollback goes to, given the version that was asked for or 0.
 func (r *leaderState) target(state *rollout.State, to control.Version) (control.Version, error) {
 	if to != 0 {

@@ -38,6 +38,8 @@ type rolloutRunner struct {
 	assigned assignments
 	fencer   fencer
 	dropped  droppedTasks
+	// undoable is the last version that checkUndoableInTurn has passed.
+	undoable control.Version
 }
 
 func (c *rolloutRunner) pass() time.Duration {
@@ -129,7 +131,8 @@ func (c *rolloutRunner) observe() rollout.Facts {
 	facts.MaxHold, c.assigned.checkers = c.maxHold, nil
 	refusal := checkRunnable(newest.release)
 	if active := state.Active(); refusal == nil && active.Phase == rollout.Starting && !active.HasServed() && !active.Again {
-		refusal = c.checkMembersCanRun(&newest.release.Program) // A node may have come up since the command.
+		// A node may have come up since the command, and other settings may serve.
+		refusal = cmp.Or(c.checkMembersCanRun(&newest.release.Program), c.checkUndoableInTurn(state))
 	}
 	switch placement := newest.placement.Load(); {
 	case refusal != nil && facts.Version != state.Serving.Version:

@@ -9,13 +9,19 @@ import (
 	"github.com/placewell/placewell/internal/manager/admin"
 )
 
-// deployOver deploys a binary and settings over a good version 2.
-func deployOver(t *testing.T, binary, before, after string) (*cluster, error) {
-	c := startCluster(t, 1, 3, shortLease)
-	good, bad := judged(before), judged(after)
+// releasesOf returns two judged deploys, whose binaries have some settings in common.
+func releasesOf(before, after string) (good, bad admin.Deploy) {
+	good, bad = judged(before), judged(after)
 	bad.Release.Program.Settings = []string{"m.key", "m.mode", "m." + answers500, "m.peers.host", "m.link.key", "m.link." + answers500}
 	good.Release.Program.Settings = append([]string{"m.banner", "m.formerly", "m.peers.port"}, bad.Release.Program.Settings...)
 	bad.Release.Program.Settings = append(bad.Release.Program.Settings, "m.added", "m.peers.readonly")
+	return good, bad
+}
+
+// deployOver deploys a binary and settings over a good version 2.
+func deployOver(t *testing.T, binary, before, after string) (*cluster, error) {
+	c := startCluster(t, 1, 3, shortLease)
+	good, bad := releasesOf(before, after)
 	c.deploy("b1", good)
 	c.deploy("b2", good)
 	_, err := c.Deploy(t.Context(), c.binary(binary), bad, nil)
@@ -30,36 +36,16 @@ func (c *cluster) noticeText(kind string) string {
 	return ""
 }
 
-func TestAnAutomaticRollbackKeepsARotatedKeyBesideASettingThatWasRemoved(t *testing.T) {
-	simulate(t, func(t *testing.T) {
-		c, err := deployOver(t, brokenBinary, "m.key = 'leaked'\nm.banner = 'hello'", "m.key = 'rotated'")
-		c.mentions(err, "runs the build of version 2")
-		c.equal(string(must(c.Settings(t.Context()))(t).Text), "m.key = \"rotated\"\nm.banner = 'hello'")
-	})
-}
-
-func TestAFlagThatIsTheFaultGoesBackBesideARotatedKey(t *testing.T) {
-	simulate(t, func(t *testing.T) {
-		c, err := deployOver(t, "b2", "m.link = {key = 'leaked'}", "m.link = {key = 'new', '"+answers500+"' = true}")
-		c.mentions(err, "runs the build of version 2")
-		c.equal(string(must(c.Settings(t.Context()))(t).Text), `m.link = {key = "new"}`)
-	})
-}
-
 func TestAKeyStaysRotatedWhenAnotherTextIsTheFault(t *testing.T) {
 	for name, release := range map[string]struct{ binary, before, after string }{
-		"with the same binary":            {"b2", "m.key = 'leaked'\nm.mode = 'works'", "m.key = 'new'\nm.mode = '" + answers500 + "'"},
-		"with another binary":             {"b3", "m.key = 'leaked'\nm.mode = 'works'", "m.key = 'new'\nm.mode = '" + answers500 + "'"},
-		"a flag is the fault":             {"b3", "m.key = 'leaked'", "m.key = 'new'\nm.'" + answers500 + "' = true"},
-		"the binary has lost a setting":   {"b3", "m.key = 'leaked'\nm.banner = 1", "m.key = 'new'\nm.'" + answers500 + "' = true"},
-		"the key has another name":        {brokenBinary, "m.formerly = 'leaked'", "m.added = 'new'"},
-		"the key itself fails requests":   {"b2", "m.key = 'leaked'", "m.key = '" + answers500 + "'"},
-		"the earlier binary rejects it":   {brokenBinary, "m.key = 'leaked'", "m.key = '" + needsBroken + "'"},
-		"it was removed from a list":      {"b2", "m.key = ['a', 'leaked']", "m.key = ['a', '" + answers500 + "']"},
-		"another item has the same text":  {"b2", "m.key = [{user = 'a', role = 'admin'}]", "m.key = [{user = 'a', role = '" + answers500 + "'}, {user = 'b', role = 'admin'}]"},
-		"a narrower item is left":         {"b2", "m.key = [{user = 'a', at = 'x'}, {user = 'a'}]", "m.key = [{user = 'a', at = 'x'}, {user = '" + answers500 + "'}]"},
-		"it was the key of a map":         {"b2", "m.key = {leaked = 1}", "m.key = {'" + answers500 + "' = 1}"},
-		"its item can be matched no more": {brokenBinary, "m.peers = [{host = 'leaked', port = 1}]", "m.peers = [{host = 'new'}]"},
+		"with the same binary":           {"b2", "m.key = 'leaked'\nm.mode = 'works'", "m.key = 'new'\nm.mode = '" + answers500 + "'"},
+		"with another binary":            {"b3", "m.key = 'leaked'\nm.mode = 'works'", "m.key = 'new'\nm.mode = '" + answers500 + "'"},
+		"the key itself fails requests":  {"b2", "m.key = 'leaked'", "m.key = '" + answers500 + "'"},
+		"the earlier binary rejects it":  {brokenBinary, "m.key = 'leaked'", "m.key = '" + needsBroken + "'"},
+		"it was removed from a list":     {"b2", "m.key = ['a', 'leaked']", "m.key = ['a', '" + answers500 + "']"},
+		"another item has the same text": {"b2", "m.key = [{user = 'a', role = 'admin'}]", "m.key = [{user = 'a', role = '" + answers500 + "'}, {user = 'b', role = 'admin'}]"},
+		"a narrower item is left":        {"b2", "m.key = [{user = 'a', at = 'x'}, {user = 'a'}]", "m.key = [{user = 'a', at = 'x'}, {user = '" + answers500 + "'}]"},
+		"it was the key of a map":        {"b2", "m.key = {leaked = 1}", "m.key = {'" + answers500 + "' = 1}"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T) {

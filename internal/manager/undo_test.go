@@ -24,7 +24,7 @@ func TestAnAutomaticRollbackKeepsARotatedKey(t *testing.T) {
 		c.allAdmit(4)
 		back := c.status().Rollouts[3]
 		c.equal([]any{back.Binary, back.Verdict}, []any{good.Binary, admin.Good})
-		c.equal(string(must(c.Settings(t.Context()))(t).Text), "m.key = \"new\"")
+		c.equal(string(must(c.Settings(t.Context()))(t).Text), "m.key = 'new'")
 	})
 }
 

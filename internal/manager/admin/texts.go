@@ -20,43 +20,51 @@ import (
 // NotRestored begins the Settings of a rollback that keeps some texts in place of its target's.
 const NotRestored = "does not restore "
 
-// Withdrawn names the settings in which an earlier release has a text that the serving one has replaced or removed, as it
-// would a leaked key. What the serving binary does not know had to be removed, so it counts only if it may have moved.
-func Withdrawn(serving, earlier *control.Release) (names []string) {
-	names = mayHaveMoved(serving, earlier)
-	now := flatten(serving.Config, listedBy(serving, earlier)...)
-	for name, then := range flatten(earlier.Config, listedBy(serving, earlier)...) {
+// Withdrawn names the settings in which an earlier release has a text that a later one has replaced or removed, as it would a leaked key.
+func Withdrawn(later, earlier *control.Release) (names []string) {
+	now, k := flatten(later.Config, listedBy(later, earlier)...), knownTo(earlier)
+	for name, then := range flatten(earlier.Config, listedBy(later, earlier)...) {
 		if setting, has := now[name].(given); has {
-			knownTo(earlier).setting(name).trim(setting.value)
+			k.setting(name).trim(setting.value)
 		}
-		if !knownTo(serving).setting(name).keepsTexts(then, now[name]) {
+		if !k.setting(name).keepsTexts(then, now[name]) {
 			names = append(names, name)
 		}
 	}
 	slices.Sort(names)
-	return slices.Compact(names)
+	return names
 }
 
-// KeepTexts returns the earlier settings, with the serving ones' text in place of each that has been replaced. That leaves a text that
-// was removed, or lies in a list. Mixed says that the result differs from the serving settings in something that both binaries know.
-func KeepTexts(serving, earlier *control.Release) (text []byte, mixed bool) {
+// OnlyReplacesTexts reports whether the later settings are the earlier ones with other texts in the same places, and not in a list.
+func OnlyReplacesTexts(later, earlier *control.Release) bool {
+	return len(differing(withTextsOf(later, earlier).Config, later.Config, listedBy(later, earlier))) == 0
+}
+
+// OnlyWithdrawsTexts is OnlyReplacesTexts, but also allows any change to a setting that loses a text, such as a list of keys.
+func OnlyWithdrawsTexts(later, earlier *control.Release) bool {
+	replaced := withTextsOf(later, earlier)
+	lost := Withdrawn(later, replaced)
+	isOther := func(name string) bool { return !slices.Contains(lost, name) }
+	return !slices.ContainsFunc(differing(replaced.Config, later.Config, listedBy(later, earlier)), isOther)
+}
+
+// withTextsOf returns the earlier release, with the later one's text in place of each that has been replaced. Nobody has deployed that.
+func withTextsOf(later, earlier *control.Release) *control.Release {
 	var now map[string]any
-	_ = toml.Unmarshal(textfile.Decode(serving.Config), &now) // A program has accepted it.
-	text = settings.ReplaceTexts(earlier.Config, func(path []string, then string) string {
-		value, k := any(now), knownTo(serving)
+	_ = toml.Unmarshal(textfile.Decode(later.Config), &now) // A program has accepted it.
+	replaced, root := *earlier, knownTo(earlier)
+	replaced.Config = settings.ReplaceTexts(earlier.Config, func(path []string, then string) string {
+		value, k := any(now), root
 		for _, key := range path {
 			table, _ := value.(map[string]any)
 			value, k = table[spelling(table, key, k)], k.child(key)
 		}
-		if replaced, is := value.(string); is && mayBeSecret(then) {
-			return replaced
+		if text, is := value.(string); is && mayBeSecret(then) {
+			return text
 		}
 		return then
 	})
-	shared := func(name string) bool {
-		return knownTo(serving).setting(name) != nil && knownTo(earlier).setting(name) != nil
-	}
-	return text, slices.ContainsFunc(differing(text, serving.Config, listedBy(serving, earlier)), shared)
+	return &replaced
 }
 
 // MayRevive is the refusal of a rollback to a version, which would bring back the texts of some settings.
@@ -127,6 +135,9 @@ func (k known) child(key string) known {
 
 // trim deletes the unknown settings within a value.
 func (k known) trim(value any) {
+	if len(k) == 0 {
+		return
+	}
 	switch value := value.(type) {
 	case map[string]any:
 		for key, inner := range value {
@@ -143,11 +154,8 @@ func (k known) trim(value any) {
 	}
 }
 
-// keepsTexts reports whether each text and each key of a map that is known within then has the same place in now. Items may have moved.
+// keepsTexts reports whether each text and each key of a map within then has the same place in now. Items may have moved.
 func (k known) keepsTexts(then, now any) bool {
-	if k == nil {
-		return true
-	}
 	switch then := then.(type) {
 	case given:
 		setting, _ := now.(given)

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/placewell/placewell/internal/cluster/control"
@@ -23,22 +24,55 @@ func TestEachItemOfAListNeedsAMatchOfItsOwn(t *testing.T) {
 	}
 }
 
-func TestARollbackKeepsReplacedTextsAndSaysIfAnythingElseDiffers(t *testing.T) {
-	release := func(config string, only string) *control.Release {
-		return &control.Release{Config: []byte(config), Program: control.Program{Settings: []string{only, "m.key", "m.port", "m.db.host", "m.list", "m.map.*"}}}
-	}
-	for _, c := range []struct{ earlier, serving, want string }{
-		{"m.key = 'a' # mine", "[m]\nKey = 'b'", `m.key = "b" # mine`},
-		{"m = {key = 'a', old = 'x'}", "m = {key = 'b', new = 1}", `m = {key = "b", old = 'x'}`},
-		{"[m.db]\nhost = 'a'", "m.db.host = 'b'", "[m.db]\nhost = \"b\""},
-		{"m.key = 'a'\nm.port = 1", "m.key = 'b'\nm.port = 2", ""},
-		{"m.key = 'a'", "", ""},
-		{"m.list = ['a']", "m.list = ['b']", ""},
-		{"m.map.a = 'x'", "m.map.A = 'x'", ""},
+func releaseWith(config, only string) *control.Release {
+	listed := strings.Fields("m.key m.port m.db.host m.db.port m.list m.map.* m.peers.host " + only)
+	return &control.Release{Config: []byte(config), Program: control.Program{Settings: listed}}
+}
+
+func TestAChangeOfTextsAloneIsToldFromAnyOther(t *testing.T) {
+	for _, c := range []struct {
+		earlier, later      string
+		replaces, withdraws bool
+	}{
+		{"m.key = 'a' # mine", "[m]\nKey = 'b'", true, true},
+		{"[m.db]\nhost = 'a'", "m.db.host = 'b'", true, true},
+		{"m.key = 'a'", "", false, true},
+		{"m.list = ['a']", "m.list = ['b']", false, true},
+		{"m.map.a = 'x'", "m.map.A = 'x'", false, true},
+		{"m = {key = 'a', old = 'x'}", "m = {key = 'b', new = 1}", false, false},
+		{"m.key = 'a'\nm.port = 1", "m.key = 'b'\nm.port = 2", false, false},
+		{"m.key = 'a'\nm.port = '1s'", "m.key = 'b'\nm.port = '2s'", false, false},
+		{"m.db = {host = 'a', port = 1}", "m.db = {host = 'b', port = 2}", false, false},
+		{"m.list = ['a']", "m.list = ['b']\nm.port = 1", false, false},
 	} {
-		text, mixed := KeepTexts(release(c.serving, "m.new"), release(c.earlier, "m.old"))
-		if mixed != (c.want == "") || !mixed && string(text) != c.want {
-			t.Errorf("from %q back to %q: %q, %v", c.serving, c.earlier, text, mixed)
+		later, earlier := releaseWith(c.later, "m.new"), releaseWith(c.earlier, "m.old")
+		if replaces, withdraws := OnlyReplacesTexts(later, earlier), OnlyWithdrawsTexts(later, earlier); replaces != c.replaces || withdraws != c.withdraws {
+			t.Errorf("from %q to %q, it only replaces texts: %v; it only withdraws some: %v", c.earlier, c.later, replaces, withdraws)
+		}
+	}
+}
+
+func TestATextIsWithdrawnWhateverItsSettingIsNowCalled(t *testing.T) {
+	for _, c := range []struct{ earlier, later, want string }{
+		{"m.old = 'a'", "", "m.old"},
+		{"m.old = 'a'", "m.new = 'a'", "m.old"},
+		{"m.old = 'a'", "m.new = 'b'", "m.old"},
+		{"m.old = 'a'", "n.old = 'b'", "m.old"},
+		{"m.old = 'a'", "m.key = 'b'", "m.old"},
+		{"m.old = ['a', 'b']", "m.new = ['b', 'b']", "m.old"},
+		{"m.old = {a = 1}", "m.new = {b = 1}", "m.old"},
+		{"m = {old = 'a', key = 'x'}", "m.key = 'y'", "m.key m.old"},
+		{"m.peers = [{host = 'x', old = 'a'}]", "m.peers = [{host = 'x', new = 'b'}]", "m.peers"},
+		{"m.peers = [{host = 'x', old = 'a'}]", "m.peers = [{host = 'x'}]", "m.peers"},
+		{"m.unlisted = {a = 'x'}", "m.unlisted = {a = 'y'}", "m.unlisted"},
+		{"m.unlisted = {a = 'x'}", "m.unlisted = {a = 'x', b = 'y'}", ""},
+		{"m.peers = [{host = 'x'}]", "m.peers = [{Host = 'x', new = 'a'}]", ""},
+		{"m = {old = '5s', key = ''}", "m.new = 'b'", ""},
+		{"m.old = 1", "m.new = 'b'", ""},
+	} {
+		names := Withdrawn(releaseWith(c.later, "m.new m.peers.new n.old"), releaseWith(c.earlier, "m.old m.peers.old"))
+		if got := strings.Join(names, " "); got != c.want {
+			t.Errorf("from %q to %q, these count as withdrawn: %q", c.earlier, c.later, got)
 		}
 	}
 }
