@@ -15,6 +15,6 @@ The record names the period for which it was written. A runner that finds anothe
 - **Clocks.** A manager's clock dates the cut. A runner takes the earlier of that and the store's time, so a fast clock cannot put a schedule off. The manager takes the later of its clock and the last instant that it has had from a shard, which it refreshes as a deploy arrives. So a slow clock can begin a schedule early by about the length of the deploy.
 - **Unknown pasts.** A build of v0.9.0 does not describe its schedules, and new managers may be given a restored store. The first period after either goes on from a record with the same text, as before.
 - **Restores.** A period that began in the store's present generation cannot have been sent in an earlier one, so its first task is not held.
-- **What is left.** If a schedule is removed while one of its times is unsent, no runner is left to send that.
+- **Removals.** A kind that loses its schedule gets a period with none, so that its runners send what was left. If the kind goes too, no runner is left to send or report that.
 
 The cost is a hash in each scheduled method's description, and some 50 bytes for each schedule in the managers' state.

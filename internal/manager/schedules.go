@@ -37,13 +37,15 @@ func (c *rolloutRunner) notePeriods(next *rollout.State) *rollout.State {
 // A build that describes schedules runs only once every manager keeps periods.
 func periodsAfter(periods map[string]schema.Period, before, after *control.Program, cut schema.Period) (next map[string]schema.Period) {
 	for _, m := range after.Methods {
-		if m.Schedule == 0 {
+		p, had := periods[m.Name]
+		if m.Schedule == 0 && (!had || after.Release < firstToTellSchedules) {
 			continue
 		}
-		p := periods[m.Name]
 		if p.Schedule != m.Schedule {
 			hadKind := slices.ContainsFunc(before.Methods, func(other control.Method) bool { return other.Name == m.Name })
-			cut.After = p.Since
+			if cut.After, cut.Ended = p.Since, 0; p.Schedule == 0 {
+				cut.After, cut.Ended = p.After, p.Since
+			}
 			p = cut
 			p.Schedule, p.MayBeOlder = m.Schedule, len(before.Modules) == 0 || hadKind && before.Release < firstToTellSchedules
 		}

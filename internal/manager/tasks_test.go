@@ -105,13 +105,14 @@ func TestAPeriodLastsWhileEveryVersionHasItsSchedule(t *testing.T) {
 		c.equal(first.MayBeOlder, true)
 		c.deploy("same", withChore(7))
 		c.equal(c.period(3), first)
-		c.deploy("without", withChore(0))
+		none := c.period(c.deploy("without", withChore(0)).Version)
+		c.equal(none, schema.Period{Version: 4, Since: none.Since, After: first.Since})
 		back := must(c.Rollback(t.Context(), admin.Deploy{}, nil))(t)
 		returned := c.period(back.Version)
 		if early := back.Cut.Sub(kv.Instant(returned.Since).Time()); early.Abs() > time.Second {
 			t.Errorf("the schedule returns %v before its cut", early)
 		}
-		c.equal(returned, schema.Period{Schedule: 7, Version: back.Version, Since: returned.Since})
+		c.equal(returned, schema.Period{Schedule: 7, Version: back.Version, Since: returned.Since, After: first.Since, Ended: none.Since})
 		c.equal(c.period(c.deploy("changed", withChore(9)).Version).After, returned.Since)
 	})
 }

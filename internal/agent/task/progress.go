@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"strings"
 	"time"
 
@@ -61,7 +62,7 @@ func (p progress) schedule() (*Schedule, error) {
 	return ParseSchedule(p.text[:max(beforeZone, 0)], p.text[beforeZone+1:])
 }
 
-// leftOver returns the schedule that served until a period began, and the first of its times before end that it has not sent, if there is one.
+// leftOver returns the schedule that served until a period began, and the first of its times up to end that it has not sent, if there is one.
 func (p progress) leftOver(period schema.Period, end kv.Instant) (_ *Schedule, first time.Time) {
 	if period.After == 0 || p.period != period.After {
 		return nil, first
@@ -103,6 +104,34 @@ func (r *Runner) keepSchedule(ctx context.Context) {
 	}
 }
 
+// finishSchedule sends what a schedule that the kind has lost had left to send.
+func (r *Runner) finishSchedule(ctx context.Context, period schema.Period) {
+	for ctx.Err() == nil {
+		p, err := readProgress(ctx, r.Store, r.Name)
+		former, first := p.leftOver(period, kv.Instant(period.Since))
+		switch {
+		case err != nil:
+		case former == nil:
+			return
+		case r.Argument != reflect.TypeFor[time.Time]():
+			r.skip(fmt.Sprintf("the former schedule skips its times from %s on, since the task no longer takes a time", first.Format(time.RFC3339)))
+			p.sentUntil = kv.Instant(period.Since)
+			// If this fails, a later runner reports them again.
+			_, _, _ = r.Store.Swap(ctx, kv.Write{Key: scheduleKey(r.Name), If: p.revision, Version: r.Version, Value: p.value()})
+			return
+		default:
+			r.advanceSchedule(ctx, p, period, time.Time{})
+		}
+		pause := r.pause(1)
+		sleep.For(ctx, pause/2+rand.N(pause))
+	}
+}
+
+func (r *Runner) skip(text string) {
+	r.Log.Warn(text, "task", r.Name)
+	r.Skipped(text)
+}
+
 // advanceSchedule brings the record up to date, and reports whether it was of the store's generation already.
 // It ignores errors, since the next round shows whether this runner or another has done the work.
 func (r *Runner) advanceSchedule(ctx context.Context, p progress, period schema.Period, due time.Time) (knewGeneration bool) {
@@ -121,10 +150,12 @@ func (r *Runner) advanceSchedule(ctx context.Context, p progress, period schema.
 	}
 	// A cut is dated by a manager's clock, which must not put the schedule off.
 	since := min(cmp.Or(kv.Instant(period.Since), now), now)
-	schedule := r.Schedule
-	switch former, left := p.leftOver(period, since); {
+	schedule, ended := r.Schedule, min(cmp.Or(kv.Instant(period.Ended), since), since)
+	switch former, left := p.leftOver(period, ended); {
 	case former != nil:
-		schedule, due, p.sentUntil = former, left, since
+		schedule, due, p.sentUntil = former, left, ended
+	case schedule == nil:
+		return true
 	case due.IsZero():
 		p.begin(r.Schedule.text, period, since, now)
 		if period.Since != 0 && !period.MayBeOlder && !page.Outlived(period.Version) {
@@ -170,10 +201,8 @@ func (r *Runner) sendScheduled(ctx context.Context, w kv.Write, p progress, sche
 			return err
 		}
 		if !due.Equal(first) { // This comes before the commit, whose result may never be known.
-			text := fmt.Sprintf("the schedule skips its times from %s until before %s, since no replica could send them",
-				first.Format(time.RFC3339), due.Format(time.RFC3339))
-			r.Log.Warn(text, "task", r.Name)
-			r.Skipped(text)
+			r.skip(fmt.Sprintf("the schedule skips its times from %s until before %s, since no replica could send them",
+				first.Format(time.RFC3339), due.Format(time.RFC3339)))
 		}
 		// After a restore, the task may be sent again. It then has its old ID, and counts as restored.
 		return table.Send(ctx, r.Table, due, table.Sending{ID: scheduledID(r.Name, due), Sent: sent})

@@ -1,9 +1,7 @@
 package task
 
 import (
-	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -34,19 +32,5 @@ func TestAScheduleThatAnEarlierReleasesBuildLackedSendsNoTimeFromItsAbsence(t *t
 			wrong = fmt.Errorf("the attempts were %q", starts)
 		}
 		knownbug.Expect(f, "schedule-returns-after-undescribed-build", wrong)
-	})
-}
-
-func TestARemovedScheduleSendsOrReportsTheTimeThatItHadMissed(t *testing.T) {
-	withFleet(t, func(f *fleet) {
-		f.cutNow(1, "*/10 * * * *", schema.Period{})
-		f.serve(1, time.Minute, "")
-		time.Sleep(10 * time.Minute) // The module is down.
-		f.kind.Schedule, f.policy = nil, nil
-		var wrong error
-		if starts, skips := f.serveUnchecked(2, 5*time.Minute); !slices.Contains(starts, "chime-20000101T0010Z on v2") && len(skips) == 0 {
-			wrong = errors.New("00:10 was neither sent nor reported")
-		}
-		knownbug.Expect(f, "removed-schedule-loses-missed-time", wrong)
 	})
 }

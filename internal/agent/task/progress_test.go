@@ -1,6 +1,7 @@
 package task
 
 import (
+	"reflect"
 	"testing"
 	"time"
 
@@ -100,5 +101,42 @@ func TestAnAdoptedProcessWaitsForItsNewPeriods(t *testing.T) {
 	withFleet(t, func(f *fleet) {
 		f.cutNow(1, "*/10 * * * *", schema.Period{})
 		f.serve(3, 11*time.Minute, "")
+	})
+}
+
+// removeAfterAnOutage lets 00:10 pass while the module is down, and cuts to a version that lacks the schedule at 00:11.
+func (f *fleet) removeAfterAnOutage() schema.Period {
+	first := f.cutNow(1, "*/10 * * * *", schema.Period{})
+	f.serve(1, time.Minute, "")
+	time.Sleep(10 * time.Minute)
+	none := schema.Period{Version: 2, Since: uint64(kv.InstantOf(time.Now())), After: first.Since}
+	f.kind.Schedule, f.kind.Argument = nil, reflect.TypeFor[time.Time]()
+	f.tell(2, none)
+	return none
+}
+
+func TestARemovedScheduleSendsOrReportsTheTimeThatItHadMissed(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		f.removeAfterAnOutage()
+		time.Sleep(10 * time.Minute) // The new version is down at 00:20 too.
+		f.serve(2, 15*time.Minute, "chime-20000101T0010Z on v2")
+		f.serve(2, time.Minute, "")
+	})
+	withFleet(t, func(f *fleet) {
+		f.removeAfterAnOutage()
+		f.kind.Argument = reflect.TypeFor[string]()
+		if starts, skips := f.serveUnchecked(2, time.Minute); len(starts) > 0 || len(skips) == 0 {
+			f.Errorf("a task that takes no time had the attempts %q, and the reports %q", starts, skips)
+		}
+	})
+}
+
+func TestAScheduleThatReturnsSendsTheTimeThatItHadMissedBeforeItsAbsence(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		none := f.removeAfterAnOutage()
+		time.Sleep(10 * time.Minute)
+		f.cutNow(3, "*/10 * * * *", schema.Period{After: none.After, Ended: none.Since})
+		f.serve(3, 5*time.Minute, "chime-20000101T0010Z on v3")
+		f.serve(3, 5*time.Minute, "chime-20000101T0030Z on v3")
 	})
 }

@@ -85,10 +85,15 @@ type Runner struct {
 func (r *Runner) Run(ctx context.Context) {
 	r.places, r.Watch = cmp.Or(r.Places, make(chan struct{}, r.Concurrency)), cmp.Or(r.Watch, new(Watch))
 	defer r.work.Wait()
-	if r.Schedule != nil {
+	scheduling := r.Schedule != nil
+	if scheduling {
 		r.work.Go(func() { r.keepSchedule(ctx) })
 	}
 	for turn := rand.IntN(kv.Slots); ctx.Err() == nil; {
+		if period, known := r.Session.Period(r.Name, r.Version); !scheduling && known && period.After != 0 {
+			scheduling = true
+			r.work.Go(func() { r.finishSchedule(ctx, period) })
+		}
 		woken, probes := r.Driver.wakes(), r.Store.Map().Probes()
 		probe := probes[turn%len(probes)]
 		r.poll(ctx, probe, queue.Waiting)

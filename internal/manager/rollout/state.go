@@ -167,7 +167,7 @@ type State struct {
 	// A manager of v0.9.0 drops both, and then lets through a deploy that was still being built.
 	Repeats  uint64          `cbor:",omitempty"`
 	Repeated control.Version `cbor:",omitempty"`
-	// Periods has one for each schedule of the serving build, by its kind of task.
+	// Periods has one for each kind of task of the serving build that has a schedule, or has lost one.
 	Periods map[string]schema.Period `cbor:",omitempty"`
 	// Earlier holds the other builds that have served, which a rollback can restore, latest last.
 	Earlier []Build
