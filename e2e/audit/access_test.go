@@ -87,8 +87,12 @@ func testWrongSettingsAreRefusedAndNotQuoted(t *testing.T) {
 func testProgramsErrorsHoldNoSettingsOrEscapes(t *testing.T) {
 	fullOnly(t)
 	s := startSite(t, "")
+	// Without this line in the serving file, a deploy that changes the key along with a flaw would not be tried.
+	apart := s.config("", firstKey, "")
+	must.Pass(t, os.WriteFile(apart, append([]byte("secrets = 'apart'\n"), must.Have(os.ReadFile(apart))(t)...), 0o600))
+	s.do("deploy", binary(wire.Old), "--config", apart, "--judge-for", "0")
 	for i, flaw := range []wire.Flaw{wire.ValidateTells, wire.OpenTells, wire.OpenPanics, wire.CheckTells, wire.JobTells} {
-		said, _ := s.command(s.shipping(wire.New, flaw, fmt.Sprintf(`sk "live" %s/%d`, secret, i), "--judge-for", "0")...)
+		said, _ := s.command(s.shipping(wire.New, flaw, fmt.Sprintf(`sk "live" %s/%d`, secret, i))...)
 		if !strings.Contains(said, "the bank") {
 			t.Errorf("the site %s, and deploy did not give the cause:\n%s", flaw, said)
 		}
