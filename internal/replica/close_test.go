@@ -3,13 +3,17 @@ package replica
 import (
 	"context"
 	"errors"
+	"fmt"
+	"os/exec"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/replica/consensus"
 	"github.com/placewell/placewell/internal/replica/statedb"
 )
 
@@ -40,6 +44,21 @@ func TestAStopAbandonsTheLogFileThatIsBeingPrepared(t *testing.T) {
 	}
 	c.start(only)
 	c.expect(keys)
+}
+
+// It is not parallel, since it pauses the whole process.
+func TestAPauseDoesNotUseUpTheWaitOfAStop(t *testing.T) {
+	const limit, wanted = 3 * time.Second, 5
+	looks := 0
+	newGroup(t, 1, nil).members[0].awaitCore(limit, func(*consensus.Core) bool {
+		if looks++; looks == 1 {
+			must.Pass(t, exec.Command("sh", "-c", fmt.Sprintf("kill -STOP $PPID; sleep %v; kill -CONT $PPID", limit.Seconds())).Run())
+		}
+		return looks == wanted
+	})
+	if looks != wanted {
+		t.Errorf("it gave up after %d looks", looks)
+	}
 }
 
 // A server accepts connections until its replica has closed, and a manager reads the state to screen each operator.

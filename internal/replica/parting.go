@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"context"
 	"errors"
 	"time"
 
@@ -32,12 +31,8 @@ func readClocks() consensus.Reading {
 
 // leave takes the replica out of its group, and stores what lets its next start count without a majority of others.
 func (g *Group) leave() {
-	ctx, cancel := context.WithTimeout(g.ctx, partingLimit)
-	defer cancel()
-	left := g.with((*consensus.Core).Leave) != nil
-	for !left && sleep.For(ctx, time.Millisecond) {
-		_ = g.with(func(c *consensus.Core) { left = c.Left() })
-	}
+	_ = g.with((*consensus.Core).Leave)
+	g.awaitCore(partingLimit, (*consensus.Core).Left)
 }
 
 // runParting keeps the parting on the disk, and the mark from being removed as unused.
