@@ -21,11 +21,13 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/replica/consensus"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 // patience only bounds a test that hangs. It starts again whenever a wait has succeeded.
+// It is counted in ticks, as the replicas count their time, so a host that holds them up does not use it up.
 const patience = 40 * time.Second
 
 // A member that a test has stopped refuses connections at once. One that runs
@@ -45,9 +47,9 @@ func (setter) Apply(state *pebble.Batch, index uint64, command []byte) (any, err
 // cluster is a group of real replicas on loopback, with TLS and disks in memory.
 type cluster struct {
 	testing.TB
-	ctx        context.Context // ends when watchdog rings
-	watchdog   *time.Timer
-	waits      atomic.Int32 // under way, one within another
+	ctx        context.Context // ends when patience does
+	idleTicks  atomic.Int64    // since the last progress
+	waits      atomic.Int32    // under way, one within another
 	credential *pki.Credential
 	members    []*member
 	configure  func(*Config)
@@ -77,11 +79,14 @@ func newCluster(tb testing.TB, size int, configure func(*Config)) *cluster {
 	must.Pass(tb, err)
 	ctx, cancel := context.WithCancelCause(context.Background())
 	c := &cluster{TB: tb, ctx: ctx, credential: credential, configure: configure, newMachine: func() Machine { return setter{} }}
-	c.watchdog = time.AfterFunc(patience, func() { cancel(fmt.Errorf("no progress for %v", patience)) })
-	tb.Cleanup(func() {
-		c.watchdog.Stop()
-		cancel(nil)
-	})
+	go func() {
+		for sleep.For(ctx, consensus.TickEvery) {
+			if c.idleTicks.Add(1) >= int64(patience/consensus.TickEvery) {
+				cancel(fmt.Errorf("no progress for %v", patience))
+			}
+		}
+	}()
+	tb.Cleanup(func() { cancel(nil) })
 	for range size {
 		c.members = append(c.members, c.newMember())
 	}
@@ -207,7 +212,7 @@ func (c *cluster) crash(members ...*member) {
 // progressed starts patience again, unless the step is part of a wait, which could then go on for ever.
 func (c *cluster) progressed() {
 	if c.waits.Load() == 0 {
-		c.watchdog.Reset(patience)
+		c.idleTicks.Store(0)
 	}
 }
 
