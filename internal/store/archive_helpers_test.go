@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/store/backup/archive"
 	"github.com/placewell/placewell/internal/store/backup/restore"
@@ -96,8 +97,18 @@ func (a *archived) tablesAt(at kv.Instant, spaces ...string) kv.Store {
 	return into
 }
 
-// restoreInto runs an order with the parts that the command fills in.
+// restoreInto is tryRestore for an instant whose order has been known. A leader that gets no quick reading of the others'
+// clocks, as on a busy host, withdraws its word on the latest instants until it does. That refusal comes before any change.
 func (a *archived) restoreInto(ctx context.Context, c *cluster, order restore.Store) error {
+	err := a.tryRestore(ctx, c, order)
+	for tries := 0; errors.Is(err, manage.ErrUnordered) && tries < 120 && sleep.For(ctx, 500*time.Millisecond); tries++ {
+		err = a.tryRestore(ctx, c, order)
+	}
+	return err
+}
+
+// tryRestore runs an order with the parts that the command fills in.
+func (a *archived) tryRestore(ctx context.Context, c *cluster, order restore.Store) error {
 	order.From, order.Scratch, order.KeySpace = a.archive, c.dir, ledger.Space
 	order.Client, order.Dialer = c.client(pki.Admin), c.dialer(pki.Admin, clientHost)
 	if order.Managers == nil {

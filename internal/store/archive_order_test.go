@@ -51,7 +51,7 @@ func TestShardsThatAreCutApartOrderTheirCommits(t *testing.T) {
 	}
 	must.Eventually(t, "the shards agree again", func() bool { return a.catalog().Latest() > ahead })
 
-	err := a.restoreInto(t.Context(), c, restore.Store{At: at, Replace: true})
+	err := a.tryRestore(t.Context(), c, restore.Store{At: at, Replace: true})
 	periods := a.catalog().Periods()
 	if !errors.Is(err, manage.ErrUnordered) || !strings.Contains(err.Error(), " and "+periods[1].From.String()) || periods[0].To < before {
 		t.Fatalf("a restore that would keep only the later write gave %v; the backup has %v", err, periods)

@@ -195,14 +195,19 @@ func TestAnInterruptedRestoreFromAContinuousBackupIsRepeated(t *testing.T) {
 
 	// One server is cut off, so only the other shard is replaced before the command is killed.
 	ctx, kill := context.WithCancel(t.Context())
-	first, ended := order, make(chan error)
+	first, ended := order, make(chan error, 1)
 	first.Say = func(step string) {
 		if cut := servers[1].host(); strings.HasPrefix(step, "replacing") {
 			c.network.block(func(from, to string) bool { return from == cut || to == cut })
 		}
 	}
 	go func() { ended <- a.restoreInto(ctx, c, first) }()
-	must.Eventually(t, "one shard is held", func() bool { return c.manager.Inspect(t.Context(), []string{other.config.Address}).Held })
+	must.Eventually(t, "one shard is held", func() bool {
+		if len(ended) > 0 {
+			t.Fatal("the restore ended before it held a shard: ", <-ended)
+		}
+		return c.manager.Inspect(t.Context(), []string{other.config.Address}).Held
+	})
 	if kill(); <-ended == nil {
 		t.Fatal("the restore ended without one of its servers")
 	}
