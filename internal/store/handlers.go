@@ -29,6 +29,7 @@ func (s *server) register(server *rpc.Server) {
 		kv.OpSeen.Handle(mux, s.history.seen)
 		kv.OpDescribe.Handle(mux, s.describe)
 		kv.OpSubscribe.Handle(mux, s.relay.subscribe)
+		kv.OpFetchReceipt.Handle(mux, s.fetchReceipt)
 		kv.Forwarded(kv.OpTestify).Handle(mux, s.forwarder.await)
 		s.forwarder.offer(mux, kv.OpGet, kv.OpSwap, kv.OpList, kv.OpTend, uint16(kv.OpFollow))
 	}

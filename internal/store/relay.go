@@ -49,6 +49,7 @@ type relay struct {
 	batches chan []byte
 	told    *lastTold
 	sent    atomic.Int64
+	kept    keptReceipts
 
 	mu        sync.Mutex
 	listeners map[uint64]*listener // by client

@@ -7,7 +7,8 @@ import (
 )
 
 // A receipt that is given up costs its shard several more writes. So time alone must not prove its loss, or a shard that became
-// slow would get more work. It counts as lost once the shard has answered a write that was sent well after the posted one.
+// slow would get more work. It is overdue once the shard has answered a write that was sent well after the posted one.
+// The follower that relays it may still have stalled, so it counts as lost only if the leader does not have it either.
 
 const (
 	// maxReceiptWait bounds the wait for a receipt from a leader that answers pings, but no write.
@@ -23,7 +24,11 @@ func (c *Client) Await(ctx context.Context, tag uint64, key Key, since time.Time
 	l, began := r.links[r.shardOf(key.Slot())], time.Now()
 	revision, came := c.inbox.Await(tag)
 	if !came {
-		revision = l.awaitLate(ctx, tag, key.Slot(), since)
+		var fetched bool
+		if revision, fetched = l.awaitLate(ctx, tag, key.Slot(), since); fetched {
+			l.relays.locked(l.relays.noteMissed)
+			return revision // Its time was mostly this client's own patience.
+		}
 	}
 	// If the caller has first waited for another shard, a receipt that was there already says nothing of this one.
 	if waited := time.Since(began); revision != 0 && began.Sub(since) <= max(waited, time.Millisecond) {
@@ -37,7 +42,7 @@ type receiptChannel chan uint64
 
 func (c receiptChannel) Receive(revision uint64) { c <- revision }
 
-func (l *link) awaitLate(ctx context.Context, tag uint64, slot int, since time.Time) (revision uint64) {
+func (l *link) awaitLate(ctx context.Context, tag uint64, slot int, since time.Time) (revision uint64, fetched bool) {
 	limit := maxReceiptWait
 	if deadline, ok := ctx.Deadline(); ok {
 		limit = min(limit, deadline.Sub(since)/2) // The caller needs time to do without it.
@@ -73,19 +78,33 @@ func (l *link) awaitLate(ctx context.Context, tag uint64, slot int, since time.T
 		return true
 	}
 	if !outlasts(time.After(l.writeDelay.patience()-time.Since(since)), nil) {
-		return revision
+		return revision, false
 	}
-	for {
-		p := l.probe(slot)
-		if !outlasts(nil, p.done) {
-			return revision
-		}
-		if p.sent.Sub(since) >= ReceiptTimeout {
-			// After a stall, the shard reads its sockets in any order. But a write that is lost must leave its transaction some time.
-			outlasts(time.After(min(time.Since(p.sent), max(usualReceiptWait-time.Since(since), ReceiptTimeout))), nil)
-			return revision
+	var p *probe
+	for p == nil || p.sent.Sub(since) < ReceiptTimeout {
+		if p = l.probe(slot); !outlasts(nil, p.done) {
+			return revision, false
 		}
 	}
+	// After a stall, the shard reads its sockets in any order. But a write that is lost must leave its transaction some time.
+	spare := func() time.Duration { return max(usualReceiptWait-time.Since(since), ReceiptTimeout) }
+	if !outlasts(time.After(min(time.Since(p.sent), spare())), nil) {
+		return revision, false
+	}
+	var kept Receipt
+	fetching, stop := context.WithTimeout(ctx, spare())
+	defer stop()
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		kept, _ = OpFetchReceipt.Call(fetching, leader.conn, Receipt{Client: l.incarnation, Sequence: sequenceOf(tag)}) // An older server refuses.
+	}()
+	if !outlasts(nil, done) {
+		return revision, false
+	}
+	l.noteCommit(kept.Mark)
+	l.client.Witness(kept.Instant)
+	return kept.Revision, kept.Revision != 0
 }
 
 // A probe is a write that changes nothing. A link has one under way at most.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/field"
 	"github.com/placewell/placewell/internal/transport/buffer"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 // A posted write is sent by one client, and its receipt goes to another. The sender can then tell
@@ -16,6 +17,10 @@ import (
 
 // OpPost takes a Posting, which is followed by a Request. Nobody reads its reply.
 const OpPost uint16 = 90
+
+// OpFetchReceipt has a leader repeat the receipt of a posted write that it has lately applied, given its Client and Sequence.
+// It first ends the writes that it has. The Revision is 0 if it knows of none, which proves nothing.
+const OpFetchReceipt = rpc.Op[Receipt, Receipt](91)
 
 // postedBit is set in the Sequence of a posted write's receipt. No ticket's ever grows so large.
 const postedBit = 1 << 63

@@ -55,12 +55,13 @@ func (o order) writes() []kv.Rider {
 func sailing(n int) kv.Key { return kv.Key{Space: kv.CounterPrefix + "sold", Name: fmt.Sprint(n)} }
 
 // book makes one attempt. It may be repeated after a refusal.
-func (m *bookingMachine) book(ctx context.Context, o order) error {
+func (m *bookingMachine) book(ctx context.Context, o order, admitted func()) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	if err := m.ledger.Admit(ctx, int(o.priority), o.key()); err != nil {
 		return err
 	}
+	admitted()
 	a := m.ledger.NewAttempt(o.key(), ledger.Fingerprint{}, requestTimeout)
 	a.MakeAtomic()
 	var reply relay.Reply

@@ -60,7 +60,7 @@ func TestAShardWhoseCommitsTakeOverASecondAbortsNothingAndLoadsNoOther(t *testin
 		if calls := s.callsElsewhere(7 * time.Second); calls > 1.25*usual {
 			s.Errorf("a booking took %.2f calls at the other shards, and %.2f before", calls, usual)
 		}
-		if repairs := s.repairs(); repairs > 15 { // See TestAShardThatStallsHasNoCommitRepaired.
+		if repairs := s.repairs(); repairs > 15 {
 			s.Errorf("the gateways had to finish %d commits, though nothing was lost", repairs)
 		}
 		if _, err := s.newBookingMachine("newcomer").process.Get(s.Context(), kv.Pin(kv.TxnSpace, s.firstShardsSlot(), "")); err != nil {

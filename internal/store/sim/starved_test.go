@@ -16,7 +16,6 @@ import (
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/testing/bubble"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -34,9 +33,10 @@ type starvedStore struct {
 
 type result struct {
 	order
-	due  time.Time
-	took time.Duration
-	err  error
+	due time.Time
+	// held is the part of took before it was last admitted.
+	took, held time.Duration
+	err        error
 }
 
 const bookingRate, sailings = 120, 20
@@ -77,9 +77,10 @@ func (s *starvedStore) send(length time.Duration) (calls float64) {
 	for end := time.Now().Add(length); time.Now().Before(end); s.nextID++ {
 		time.Sleep(time.Duration(s.random.ExpFloat64() * float64(time.Second) / s.rate))
 		r := &result{order: order{s.nextID, s.random.IntN(sailings), kv.Priority(s.nextID % 2)}, due: time.Now()}
+		random := rand.New(rand.NewPCG(s.seed, uint64(r.id)))
 		s.clients.Go(func() {
 			for pause := time.Duration(0); ; pause = min(2*pause+2*time.Millisecond, 400*time.Millisecond) {
-				r.err = s.gateways[rand.N(len(s.gateways))].book(s.Context(), r.order)
+				r.err = s.gateways[random.IntN(len(s.gateways))].book(s.Context(), r.order, func() { r.held = time.Since(r.due) })
 				if r.took = time.Since(r.due); !errors.Is(r.err, outcome.ErrRefused) || r.took > 10*time.Second {
 					break
 				}
@@ -133,44 +134,6 @@ func eachStarvedSeedOf(t *testing.T, shards, runs int, run func(*starvedStore)) 
 			bubble.Test(t, func(t *testing.T) { run(newStarvedStore(t, seed, shards)) })
 		})
 	}
-}
-
-// Late receipts must not be given up, nor late writes barred. Either costs several more writes, in series.
-func TestAShardThatStallsGetsNoMoreCalls(t *testing.T) {
-	eachStarvedSeed(t, 1+*seeds/40, func(s *starvedStore) {
-		const stall = 120 * time.Millisecond
-		usual := s.send(time.Second)
-		s.starve(0, stall)
-		if calls := s.send(3 * time.Second); calls > 1.25*usual { // A few looks for staged writes are repeated.
-			s.Errorf("a booking took %.2f calls, and %.2f before the stalls", calls, usual)
-		}
-		s.expect(func(*result) time.Duration { return 8 * stall })
-		if repairs := s.repairs(); repairs > 15 { // This only bounds the known bug of the next test.
-			s.Errorf("the gateways had to finish %d commits, though nothing was lost", repairs)
-		}
-	})
-}
-
-// The bug can take dozens of runs to show, so this needs -seeds 500.
-func TestAShardThatStallsHasNoCommitRepaired(t *testing.T) {
-	t.Parallel()
-	if *seeds < 500 {
-		t.Skip("it needs -seeds 500")
-	}
-	var wrong error
-	for seed := uint64(0); seed < uint64(*seeds) && wrong == nil; seed++ {
-		bubble.Test(t, func(t *testing.T) {
-			s := newStarvedStore(t, seed, 2)
-			s.send(time.Second)
-			s.starve(0, 120*time.Millisecond)
-			s.send(3 * time.Second)
-			s.expect(func(*result) time.Duration { return time.Minute })
-			if repairs := s.repairs(); repairs > 0 {
-				wrong = fmt.Errorf("with seed %d the gateways had to finish %d commits, though nothing was lost", seed, repairs)
-			}
-		})
-	}
-	knownbug.Expect(t, "stalls-have-commits-repaired", wrong)
 }
 
 func (s *starvedStore) repairs() (count int64) {

@@ -36,6 +36,7 @@ const (
 // A world is one seeded run. Only the test's own goroutine changes its fields.
 type world struct {
 	*testing.T
+	seed      uint64
 	random    *rand.Rand
 	dir       string
 	authority *pki.Authority
@@ -81,7 +82,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 // newStore returns a world with managers and one shard, and no machines yet.
 func newStore(t *testing.T, seed uint64, latency time.Duration) *world {
 	w := &world{
-		T: t, random: rand.New(rand.NewPCG(seed, 1)), dir: scratch(t), authority: must.Have(pki.NewAuthority())(t),
+		T: t, seed: seed, random: rand.New(rand.NewPCG(seed, 1)), dir: scratch(t), authority: must.Have(pki.NewAuthority())(t),
 		network: simnet.New(seed), latency: latency, began: time.Now(), model: newModel(),
 	}
 	w.workload = workload{keys: pick(w, 1, 8, 200, 200), keyed: pick(w, 0, 0.5, 1), pause: pick(w, 100*time.Millisecond, 300*time.Millisecond)}

@@ -19,6 +19,13 @@ func (n *Network) Starve(address string, cost, stall time.Duration) {
 	}
 }
 
+// ShiftStalls has a starved host's stalls begin at a given time, which has passed, and not at random.
+func (n *Network) ShiftStalls(address string, began time.Time) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.starved[address].began = began
+}
+
 // Lag adds a delay to each packet that a host sends or receives, as a long queue in that host would.
 func (n *Network) Lag(address string, delay time.Duration) {
 	n.mu.Lock()
