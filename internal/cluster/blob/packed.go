@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"os"
-	"slices"
 	"sync"
 	"time"
 
@@ -30,12 +29,17 @@ const (
 
 var errNotPacked = errors.New("it has no compressed copy of the executable")
 
-// pieces collects what is written to it. To grow one buffer instead would hold up a node's requests for milliseconds.
+// pieces collects what is written to it, and fills each piece before the next. To grow one buffer instead would hold up a node's requests for milliseconds.
 type pieces [][]byte
 
 func (p *pieces) Write(data []byte) (int, error) {
-	for part := range slices.Chunk(data, piece) {
-		*p = append(*p, slices.Clone(part))
+	for rest := data; len(rest) > 0; {
+		if len(*p) == 0 || len((*p)[len(*p)-1]) == piece {
+			*p = append(*p, make([]byte, 0, piece))
+		}
+		last := &(*p)[len(*p)-1]
+		n := min(len(rest), piece-len(*last))
+		*last, rest = append(*last, rest[:n]...), rest[n:]
 	}
 	return len(data), nil
 }
@@ -53,7 +57,7 @@ func (w deadlineWriter) Write(data []byte) (int, error) {
 	return w.Writer.Write(data)
 }
 
-// packedCopy holds the compressed bytes of the latest executable. They are empty, but not nil, if they took too long to make.
+// packedCopy holds the compressed bytes of the latest executable, or difference. They are empty, but not nil, if they took too long to make.
 type packedCopy struct {
 	// making is held while they are made.
 	making sync.Mutex
@@ -86,15 +90,15 @@ func (c *packedCopy) set(hash string, packed pieces) {
 
 // packed returns an executable's compressed bytes, or a refusal. A store that serves beside requests has only those that it was sent.
 func (s *Store) packed(hash string) (pieces, error) {
-	path, err := s.Path(hash)
+	size, err := s.size(hash)
 	if err != nil {
 		return nil, outcome.Refused("%w", errAbsent)
 	}
 	s.latest.making.Lock()
 	defer s.latest.making.Unlock()
 	packed := s.latest.get(hash)
-	if info, err := os.Stat(path); packed == nil && err == nil && info.Size() <= mostPacked && s.Budget == nil {
-		if packed, err = s.pack(hash); err != nil {
+	if packed == nil && size <= mostPacked && s.Budget == nil {
+		if packed, err = s.pack(func(w io.Writer) error { return s.copyOut(w, hash) }); err != nil {
 			return nil, outcome.Refused("%w", err)
 		}
 		s.latest.set(hash, packed)
@@ -105,28 +109,41 @@ func (s *Store) packed(hash string) (pieces, error) {
 	return packed, nil
 }
 
-// pack compresses an executable. It returns no pieces if that takes too long.
-func (s *Store) pack(hash string) (pieces, error) {
+// pack compresses what write writes. It returns no pieces if that takes too long.
+func (s *Store) pack(write func(io.Writer) error) (pieces, error) {
 	var packed pieces
 	encoder, err := zstd.NewWriter(&packed, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(packWindow))
 	if err == nil {
-		err = errors.Join(s.copyOut(deadlineWriter{encoder, time.Now().Add(s.packWithin)}, hash), encoder.Close())
+		err = errors.Join(write(deadlineWriter{encoder, time.Now().Add(s.packWithin)}), encoder.Close())
 	}
-	if errors.Is(err, os.ErrDeadlineExceeded) {
+	switch {
+	case errors.Is(err, os.ErrDeadlineExceeded):
 		return pieces{}, nil
+	case err != nil:
+		return nil, err
 	}
+	return packed, nil
+}
+
+// unpack has read read what r decompresses to, and returns the compressed bytes.
+func unpack(r io.Reader, read func(io.Reader) error) (pieces, error) {
+	var packed pieces
+	decoder, err := zstd.NewReader(io.TeeReader(io.LimitReader(r, 2*mostPacked), &packed), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(packWindow))
+	if err != nil {
+		return nil, err
+	}
+	defer decoder.Close()
+	err = read(decoder)
 	return packed, err
 }
 
 // putPacked is put for compressed bytes, which it keeps to pass on.
 func (s *Store) putPacked(ctx context.Context, r io.Reader, hash string) error {
-	var packed pieces
-	decoder, err := zstd.NewReader(io.TeeReader(io.LimitReader(r, 2*mostPacked), &packed), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(packWindow))
-	if err != nil {
+	packed, err := unpack(r, func(r io.Reader) error {
+		_, err := s.put(ctx, r, hash)
 		return err
-	}
-	defer decoder.Close()
-	if _, err = s.put(ctx, decoder, hash); err == nil {
+	})
+	if err == nil {
 		s.latest.set(hash, packed)
 	}
 	return err

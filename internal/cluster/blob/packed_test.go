@@ -87,5 +87,6 @@ func TestASourceOfTheLastReleaseSendsItAsItIs(t *testing.T) {
 	go func() { _ = server.Serve(listener) }()
 	defer server.Close()
 	hash := must.Get(Hash(bytes.NewReader(content)))
-	must.Pass(t, must.Get(Open(t.TempDir())).Fetch(t.Context(), as(pki.Node), pki.Manager, hash, []string{listener.Addr().String()}))
+	node := must.Get(Open(t.TempDir()))
+	fetchOver(t, node, change{hash, must.Get(node.Put(bytes.NewReader(content[1:])))}, listener.Addr().String())
 }

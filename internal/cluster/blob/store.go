@@ -47,8 +47,8 @@ type Store struct {
 	// damaged holds the hashes of files that were found so, since a failing disk may not let them be deleted.
 	damaged sync.Map
 
-	latest     packedCopy
-	packWithin time.Duration
+	latest, latestDelta packedCopy
+	packWithin          time.Duration
 
 	mu sync.Mutex // held while files are deleted or renewed
 	// listed has the arrival time that each file had when it was first listed.
@@ -83,6 +83,18 @@ func (s *Store) Path(hash string) (string, error) {
 	path := filepath.Join(s.dir, hash)
 	_, err := os.Stat(path)
 	return path, err
+}
+
+func (s *Store) size(hash string) (int64, error) {
+	path, err := s.Path(hash)
+	if err != nil {
+		return 0, err
+	}
+	info, err := os.Stat(path)
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
 }
 
 // Has reports whether the store holds an executable.

@@ -29,6 +29,8 @@ var (
 	upload   = rpc.Op[string, none](2)
 	// downloadPacked is download in Zstandard's format. A member of v0.9.0 lacks it.
 	downloadPacked = rpc.Op[string, none](3)
+	// downloadDelta is downloadPacked for the difference from a base. A member of v0.9.0 lacks it.
+	downloadDelta = rpc.Op[change, none](4)
 )
 
 var errAbsent = errors.New("it does not hold the executable")
@@ -63,18 +65,24 @@ func (s *Store) ServeDownloads(server *rpc.Server) {
 		}
 		return none{}, err
 	})
+	downloadDelta.Handle(mux, s.sendDelta)
 	server.Handle(ReadService, []pki.Role{pki.Admin, pki.Manager, pki.Node}, mux.Accept)
 }
 
 // Fetch makes the store hold an executable, trying each source once, in order.
 // The sources have the given role.
 func (s *Store) Fetch(ctx context.Context, dialer *rpc.Dialer, role pki.Role, hash string, sources []string) error {
+	return s.FetchOver(ctx, dialer, role, hash, "", sources)
+}
+
+// FetchOver is Fetch, and takes fewer bytes if the store holds base, and the executable resembles that.
+func (s *Store) FetchOver(ctx context.Context, dialer *rpc.Dialer, role pki.Role, hash, base string, sources []string) error {
 	problems := []error{fmt.Errorf("no source gave executable %.12s", hash)}
 	for _, source := range sources {
 		if s.Has(hash) {
 			break
 		}
-		if err := s.fetch(ctx, dialer, role, hash, source); err != nil {
+		if err := s.fetch(ctx, dialer, role, hash, base, source); err != nil {
 			problems = append(problems, fmt.Errorf("%s: %w", source, err))
 		}
 	}
@@ -84,12 +92,17 @@ func (s *Store) Fetch(ctx context.Context, dialer *rpc.Dialer, role pki.Role, ha
 	return errors.Join(problems...)
 }
 
-func (s *Store) fetch(ctx context.Context, dialer *rpc.Dialer, role pki.Role, hash, source string) error {
+func (s *Store) fetch(ctx context.Context, dialer *rpc.Dialer, role pki.Role, hash, base, source string) error {
 	conn, err := dialer.Dial(ctx, source, rpc.Target{Role: role, Service: ReadService})
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
+	if s.Has(base) {
+		if err := s.fetchDelta(ctx, conn, change{hash, base}, source); err == nil || conn.Err() != nil {
+			return err
+		}
+	}
 	if stream, err := downloadPacked.Open(ctx, conn, hash); err == nil {
 		err = s.putPacked(ctx, chargedReader{impatientReader{stream, conn}, s.Budget, receivingCPU(source) + unpackCPU}, hash)
 		if stream.Close(); err == nil || conn.Err() != nil {

@@ -11,3 +11,6 @@ import (
 func startWriteback(file *os.File, offset, length int64) {
 	_ = unix.SyncFileRange(int(file.Fd()), offset, length, unix.SYNC_FILE_RANGE_WRITE) // the final sync reports failures
 }
+
+// startReading asks the kernel to bring a file into memory, so that reads of it need not wait for the disk.
+func startReading(file *os.File) error { return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_WILLNEED) }

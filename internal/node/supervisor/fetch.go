@@ -10,6 +10,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -51,14 +52,14 @@ func (s *Supervisor) obtain(ctx context.Context, v *version, hash string) bool {
 // fetchOnce tries each source. It returns the first error.
 func (s *Supervisor) fetchOnce(v *version, hash string) (first error) {
 	s.mu.Lock()
-	sources, managers := v.orders.Sources, s.orders.Managers
+	sources, managers, base := v.orders.Sources, s.orders.Managers, s.servingBinary()
 	s.mu.Unlock()
 	for _, source := range sources {
 		role := pki.Node
 		if slices.Contains(managers, source) {
 			role = pki.Manager
 		}
-		err := s.config.Blobs.Fetch(v.ctx, s.config.Dialer, role, hash, []string{source})
+		err := s.config.Blobs.FetchOver(v.ctx, s.config.Dialer, role, hash, base, []string{source})
 		if err == nil {
 			return nil
 		}
@@ -67,6 +68,16 @@ func (s *Supervisor) fetchOnce(v *version, hash string) (first error) {
 		}
 	}
 	return first
+}
+
+// servingBinary returns the hash of the serving version's binary, or "". The caller holds mu.
+func (s *Supervisor) servingBinary() string {
+	for _, v := range s.orders.Versions {
+		if (v.Stage == control.Serving || v.Stage == control.Alone) && v.Release != nil {
+			return v.Release.Binary
+		}
+	}
+	return ""
 }
 
 // prune deletes the binaries of versions that are no longer here.

@@ -1,0 +1,54 @@
+# What a booking waits for on the rig, and a smaller fetch
+
+**The problem.** On the rig at peak a booking's p99 through a rollout was 50 to 60 ms. The goals are 28 ms, at most 1.1 times the p99 before, and a cut no later than before. **The goals for the p99 are still missed.**
+
+**Method.** Twenty machines ran `larkspur-atomic.json` with `--packet-us 80 --standby 15s` and a ramp of 32 s, on a virtual machine that ran nothing else, though its host was shared. Each gateway logged the parts of every booking,
+and each process its remote calls. Times are from a request's arrival at its gateway unless they say otherwise. The client sees about 3 ms more at the median, and 4 to 6 at the p99.
+
+## Where the time goes
+
+These are the ranges of three runs of db50f69f on a quiet host, in ms. The machines were 77 to 78% busy, and the busiest 82 to 85%.
+
+| | the claim | the hop and three calls | the commit | all | the p99 |
+| --- | --- | --- | --- | --- | --- |
+| the round trips alone | 2.4 | 4.8 | 2.4 | 9.6 | |
+| steady, the middle fifth | 4.0 to 4.2 | 13.4 to 13.6 | 3.9 to 4.2 | 22 to 23 | |
+| steady, the slowest 1% | 6.5 to 7.5 | 27 to 36 | 5.8 to 6.7 | 42 to 50 | 37 to 43 |
+| from the command to the cut, the slowest 1% | 6.7 to 6.9 | 33 to 36 | 6.3 to 6.4 | 47 to 51 | 43 to 44 |
+| the 3.5 s around the cut, the slowest 1% | 6.6 to 8.5 | 41 to 71 | 6.4 to 11 | 63 to 94 | 52 to 83 |
+
+- **The wait is for full cores, in the calls.** Each takes 3.3 ms at the median and 7 to 8 at the p99, whichever module it goes to. The store and admission add little, even in the tail.
+- **The fixes since v0.9.0 show no cost.** Every steady booking overlapped its claim, and the claim and the commit each took one write. The client's steady p50 was 25 to 26 and its p99 40 to 41, within v0.9.0's 24 to 27 and 37 to 46. The two did not run in turn.
+- **A rollout's slowest bookings come in three bursts:** the first 0.6 s of the fetch, the new version's handshakes, and the 0.4 s around the cut. Those held 12 to 27%, up to 12%, and 11 to 53% of the slowest 1.5%.
+- **The rest of the fetch** raises the median by 3 ms for 7 s.
+
+## The binary travels as a difference
+
+[An earlier try](rollout-speed.md#the-binary-travels-compressed) with Zstandard's dictionaries gained nothing. A change moves most addresses in a program, so its exact matches are short. The manager now finds runs that only resemble the serving binary, as bsdiff does,
+subtracts the two, and compresses the result. That takes 0.1 to 0.3 s, once. A node adds the difference to its own copy. If the hash is wrong, or its source has no difference, it asks for the whole file as before. Binaries over 64 MiB are not compared.
+
+| MB sent, for a binary of 24 MB | compressed | the difference |
+| --- | --- | --- |
+| the trial's two builds, which differ by a label | 12.6 | 1.2 |
+| a few lines changed | 12.5 | 5.5 |
+| `examples/booking` at v0.9.0 and 85 commits later | 12.7 | 8.3 |
+
+**So the trial flatters it.** Go compresses a binary's debugging sections, and any change to the code rewrites nearly all of those bytes. By the budget's prices, the second row would shorten a fetch by a fifth, and the third by a twentieth.
+
+The first four pieces also leave 30 ms apart, since a stream's whole window used to reach every machine in one burst.
+
+These runs took turns. The new code also had the slower dials below. The host was contended in two old runs and one new, so only the times count, and they are beside those of the three quiet runs above.
+
+| | old, the quiet runs | old, in turn | new, in turn |
+| --- | --- | --- | --- |
+| the cores' wait for their host, s | 9, 7, 2 | 23, 146, 153 | 45, 3, 14 |
+| half of the machines have the binary, s | 7.4, 6.7, 6.8 | 7.3, 8.2, 9.4 | **5.1, 4.0, 4.3** |
+| all have | 8.8, 10.5, 11.0 | 8.8, 9.4, 11.3 | **7.0, 5.9, 5.1** |
+| command to cut, s | 20.8, 20.7, 24.8 | 21.4, 21.9, 25.2 | 21.3, 16.1, 18.6 |
+| the worst p99 of the fetch's first two seconds | 51, 55, 59 | 62, 58, 72 | 50, 36, 46 |
+| the client's p99 through the rollout | 52, 50, 51 | 59, 61, 70 | 59, 49, 51 |
+| and in the 20 s before | 49, 42, 41 | 51, 56, 60 | 63, 51, 45 |
+| a quote's p99 through it | 43, 38, 39 | 42, 44, 49 | 40, 37, 43 |
+| an invoice's, which is a plain keyed route | 56, 82, 53 | 60, 63, 72 | 69, 51, 57 |
+
+The fetch is shorter and its first burst is gone. **The p99 through the rollout did not leave the old range.** No request failed in any run.
