@@ -18,6 +18,8 @@ const (
 	retried
 	// greedy is a request whose caller asks for more than all the others together, and for far more than the line usually gets.
 	greedy
+	// unlike is a modest or ordinary waiter that a census wants to count.
+	unlike
 	// probed is a request that is refused, and is held first to learn whether its client waits.
 	probed
 	ranks

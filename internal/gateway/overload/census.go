@@ -13,6 +13,8 @@ const (
 	leastPrompt, leastDeviations = 5, 5
 	// It must be in a part in blamedShare of the requests. A rarer one is singled out by its long queue.
 	blamedShare = 8
+	// At most a part in favouredShare of the turns go to requests for the census's sake.
+	favouredShare = 4
 	// A queue under leastBlamed limits no line.
 	leastBlamed = 5 * time.Millisecond
 )
@@ -24,6 +26,8 @@ const (
 type census struct {
 	from clock.Time
 	all  tally
+	// frequent is the mean number of frequent traits in a request, and favoured counts the requests that were let ahead.
+	frequent, favoured float64
 	// Each place is kept by the trait that most often comes to it.
 	places [256]struct {
 		trait uint64
@@ -49,6 +53,7 @@ func (c *census) count(now clock.Time, v visit, w *window) (blamed []uint64) {
 		one.prompt = 1
 	}
 	c.all = tally{c.all.ended + 1, c.all.prompt + one.prompt}
+	c.frequent += (c.frequentIn(v.url) - c.frequent) / min(c.all.ended, meanSamples)
 	for trait := range traits(v.url) {
 		p := &c.places[trait%uint64(len(c.places))]
 		if p.trait != trait {
@@ -64,6 +69,24 @@ func (c *census) count(now clock.Time, v visit, w *window) (blamed []uint64) {
 		}
 	}
 	return blamed
+}
+
+func (c *census) frequentIn(u URL) (n float64) {
+	for trait := range traits(u) {
+		if p := &c.places[trait%uint64(len(c.places))]; p.trait == trait && p.with.ended > noiseCount && blamedShare*p.with.ended >= c.all.ended {
+			n++
+		}
+	}
+	return n
+}
+
+// favours reports whether a request should go ahead, because it lacks a trait that most have. In a crowd too few of those would otherwise get through to be counted.
+func (c *census) favours(u URL) bool {
+	if c == nil || favouredShare*c.favoured >= c.all.ended || c.frequentIn(u) > c.frequent-0.5 {
+		return false
+	}
+	c.favoured++
+	return true
 }
 
 // standsOut compares two shares by their pooled variance.

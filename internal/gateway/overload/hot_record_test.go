@@ -1,9 +1,12 @@
 package overload
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 // hotRecord has requests for one record, which is named in their bodies and can take 50 a second, beside ten a second for others.
@@ -23,6 +26,39 @@ func TestAHotKeyThatIsMostOfItsRouteShutsOutNoOther(t *testing.T) {
 			t.Errorf("with seed %d, %d of about 150 requests for other keys were refused", seed, steady.bystanders)
 		}
 	}
+}
+
+// So few of the others get through by chance that the key would seldom be found.
+func TestACrowdForAFewKeysShutsOutNoOther(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(*scenario){
+		"in the path":         func(s *scenario) { s.inBody = false },
+		"two keys":            func(s *scenario) { s.hot = []float64{s.hot[0] / 2, s.hot[0] / 2} },
+		"from many customers": func(s *scenario) { s.customers = 100 },
+		"over a slow network": func(s *scenario) { s.network = 20 * time.Millisecond },
+	} {
+		s := hotRecord(300)
+		change(&s)
+		for seed := range uint64(4) {
+			if steady := sum(s.run(seed, 30)[10:25]); steady.bystanders > 15 {
+				t.Errorf("%s, seed %d: %d of about 150 requests for other keys were refused", name, seed, steady.bystanders)
+			}
+		}
+	}
+}
+
+// Each gateway counts by itself, and sees too few of the others end.
+func TestACrowdForOneKeyAtSeveralGatewaysShutsOutNoOther(t *testing.T) {
+	t.Parallel()
+	s := hotRecord(300)
+	s.gateways = 4
+	var wrong error
+	for seed := range uint64(4) {
+		if steady := sum(s.run(seed, 30)[10:25]); steady.bystanders > 15 {
+			wrong = fmt.Errorf("with seed %d, %d of about 150 requests for other keys were refused", seed, steady.bystanders)
+		}
+	}
+	knownbug.Expect(t, "hot-key-is-found-late-by-several-gateways", wrong)
 }
 
 // The crowd takes the record's queue to the longest wait for a lock at once, so that it is never seen to grow.

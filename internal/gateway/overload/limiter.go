@@ -128,6 +128,9 @@ func (l *Limiter) Enter(now clock.Time, t *Ticket, gate *Gate) bool {
 // now. Otherwise a later call of any method ends the wait, and calls over. The request is then either in flight, or must be refused.
 func (l *Limiter) Wait(now clock.Time, t *Ticket, patience time.Duration, over func()) bool {
 	t.expires, t.over = now.Add(min(patience, LongestWait)), over
+	if t.line == &l.common && t.rank <= ordinary && l.takesCensus(now) && l.hotspots.census.favours(t.URL) {
+		t.rank = unlike
+	}
 	return t.line.join(now, t)
 }
 

@@ -122,7 +122,7 @@ func (l *line) admit(now clock.Time, t *Ticket, limit float64) {
 	t.ahead, l.lastStart = min(l.inFlight(now)+1, limit), now
 	t.started, t.counted = l.flight.start(now), l.gate.shared.start(now)
 	l.gate.inFlight++
-	if t.rank != modest && l.callers != nil {
+	if t.rank != modest && t.rank != unlike && l.callers != nil {
 		l.callers.give(t)
 	}
 }
@@ -250,12 +250,12 @@ func (l *line) crowded(now clock.Time) bool {
 	return many && now < l.tightUntil && l.callers.surges(now, l.callers.asked, l.window.rate) && !l.gate.guesses()
 }
 
-// next returns the waiter that may start now, if any. Modest callers go first, and new requests mostly before retries.
+// next returns the waiter that may start now, if any. Those that a census wants go first, then modest callers, and new requests mostly before retries.
 func (l *line) next(now clock.Time) (*Ticket, float64) {
 	newest := l.newestFirst && !l.gate.hurry.lasts(now)
-	order := [...]rank{modest, ordinary, retried, greedy}
+	order := [...]rank{unlike, modest, ordinary, retried, greedy}
 	if l.turns%retryShare == 0 || !newest {
-		order[1], order[2] = retried, ordinary
+		order[2], order[3] = retried, ordinary
 	}
 	for _, r := range order {
 		if l.waiting[r].Len() == 0 {

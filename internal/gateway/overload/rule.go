@@ -46,7 +46,7 @@ func (l *line) aim(now clock.Time, r rank) time.Duration {
 	if !l.shedsRank(now, r) {
 		aim = c.calm + l.waited(now)/c.leeway + l.window.work/8
 	}
-	if r == modest {
+	if r == modest || r == unlike {
 		aim += aim / 2
 	}
 	return aim

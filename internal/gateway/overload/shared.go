@@ -81,7 +81,7 @@ func (g *Gate) hasRoom(now clock.Time, p Priority, r rank) bool {
 	case !g.shared.lasts(now):
 		return true
 	}
-	if r == modest {
+	if r == modest || r == unlike {
 		part *= 1.5
 	}
 	return float64(g.shared.inFlight(now)) < part*max(g.shared.limit, float64(leastShared*g.cores()))
