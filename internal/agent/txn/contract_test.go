@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/placewell/placewell"
 	"github.com/placewell/placewell/placewelltest"
 	"github.com/placewell/placewell/state"
 )
@@ -13,7 +14,10 @@ import (
 // These tests state the contract in docs/transactions.md, under "What a transaction covers".
 
 func TestAnOperationBelongsToTheTransactionOfItsContext(t *testing.T) {
-	inEachLayout(t, func(t *testing.T, p *placewelltest.Program) {
+	t.Parallel()
+	// An ended request's work is refused once its replica has closed. So this front stays in place, while the others move.
+	front := placewell.Define("front", placewell.New[runner], placewell.Route("/plain/{function}", (*runner).serve), placewell.MaxReplicas(1))
+	placewelltest.Run(t, placewelltest.Config{Modules: []placewell.Module{front, modules[1], modules[2]}}, func(t *testing.T, p *placewelltest.Program) {
 		kept := make(chan context.Context, 1)
 		wantTold(t, post(t, p.URL+plainPathOf(func(_ http.ResponseWriter, r *http.Request) { kept <- context.WithoutCancel(r.Context()) }), ""), "done 200")
 		ofEndedRequest, ofPool := <-kept, state.Outside(p.Context())
