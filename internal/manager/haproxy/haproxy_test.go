@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -196,7 +197,8 @@ func TestTakingAFileBackKeepsTheOperatorsEdit(t *testing.T) {
 
 func TestOnlySaturatedGatewaysAreSparedTheirExcess(t *testing.T) {
 	t.Parallel()
-	const requests = 500
+	// The proxy lets a few through in each 100 ms, which on a busy host may be all that one sender sends.
+	const rounds, flooders = 500, 8
 	var reached [3]atomic.Int32
 	r, routes := start(t), []string{"/saturated", "/refusing", "/well"}
 	serve := func(w http.ResponseWriter, request *http.Request) { // A resend may go to any gateway, so each answers by the route.
@@ -211,17 +213,25 @@ func TestOnlySaturatedGatewaysAreSparedTheirExcess(t *testing.T) {
 		}
 	}
 	r.follow(&admin.Gateways{Routes: routes, List: []admin.Gateway{machine(t, "m1", 3, serve), machine(t, "m2", 3, serve)}})
-	must.Eventually(t, "most requests for saturated gateways end at HAProxy", func() bool {
-		for range requests {
-			for route, path := range routes {
-				response, text := r.send(http.MethodGet, "http://x"+path) //nolint:bodyclose // send has
-				saturated := response.Header.Get("Placewell-Saturated") == "true"
-				if response.Header.Get("Placewell-Outcome") != "refused" || saturated != (route == 0) || route > 0 && !strings.HasPrefix(text, "m") {
-					t.Fatalf("%s got %s: %s", path, response.Status, text)
-				}
-			}
+	r.client.Transport.(*http.Transport).MaxIdleConnsPerHost = flooders + 2
+	check := func(route int) {
+		response, text := r.send(http.MethodGet, "http://x"+routes[route]) //nolint:bodyclose // send has
+		saturated := response.Header.Get("Placewell-Saturated") == "true"
+		if response.Header.Get("Placewell-Outcome") != "refused" || saturated != (route == 0) || route > 0 && !strings.HasPrefix(text, "m") {
+			t.Errorf("%s got %s: %s", routes[route], response.Status, text)
 		}
-		return reached[0].Swap(0) < requests/2
+	}
+	must.Eventually(t, "most requests for saturated gateways end at HAProxy", func() bool {
+		for i := 0; i < rounds && !t.Failed(); i++ {
+			var senders sync.WaitGroup
+			for range flooders {
+				senders.Go(func() { check(0) })
+			}
+			senders.Go(func() { check(1) })
+			senders.Go(func() { check(2) })
+			senders.Wait()
+		}
+		return reached[0].Swap(0) < rounds*flooders/2 || t.Failed()
 	})
 }
 
