@@ -1,7 +1,10 @@
 package supervisor
 
 import (
+	"fmt"
+	"os"
 	"os/exec"
+	"os/signal"
 	"runtime"
 	"slices"
 	"strconv"
@@ -69,7 +72,15 @@ func TestWithNoBudgetGreenGetsOnlyASliceASecondUntilItsCut(t *testing.T) {
 		children[i].channel = &channel{process: children[i]}
 		must.Pass(t, children[i].cmd.Start())
 		defer func() { _, _ = children[i].cmd.Process.Kill(), children[i].cmd.Wait() }()
+		// A child that is still loading would ring its alarm, and a signal for a channel of the bubble ends the program.
+		must.Eventually(t, "the child sleeps", func() bool {
+			return strings.Contains(string(must.Get(os.ReadFile(fmt.Sprintf("/proc/%d/stat", children[i].cmd.Process.Pid)))), "(sleep) S ")
+		})
 	}
+	// Go sets up its signals at their first use, which must be outside the bubble.
+	first := make(chan os.Signal, 1)
+	signal.Notify(first, alarmSignal)
+	signal.Stop(first)
 	bubble.Test(t, func(t *testing.T) { // its time stands still, except in Sleep
 		expect := func(p *process, change int) {
 			t.Helper()
