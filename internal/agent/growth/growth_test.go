@@ -27,6 +27,30 @@ func (c *cache) fill(mib int) {
 //go:noinline
 func (*caller) call(c *cache, mib int) { c.fill(mib) }
 
+// A backlog is goroutines that hold their requests until the test ends.
+type backlog struct {
+	t       *testing.T
+	waiting sync.WaitGroup
+}
+
+// newBacklog leaves nothing to the next test, whose meter would count it.
+func newBacklog(t *testing.T) *backlog {
+	b := &backlog{t: t}
+	t.Cleanup(b.waiting.Wait)
+	runtime.GC()
+	return b
+}
+
+func (b *backlog) add(calls, size int) {
+	for range calls {
+		request := make([]byte, size)
+		b.waiting.Go(func() {
+			<-b.t.Context().Done()
+			runtime.KeepAlive(request)
+		})
+	}
+}
+
 func TestOnlyLastingGrowthIsReported(t *testing.T) {
 	m := &Meter{Code: control.Code{}}
 	for module, function := range []any{(*caller).call, (*cache).fill} {
@@ -68,8 +92,7 @@ func TestOnlyLastingGrowthIsReported(t *testing.T) {
 }
 
 func TestABacklogIsNotGrowthUnlessItStays(t *testing.T) {
-	m, release := &Meter{Code: control.Code{}}, make(chan struct{})
-	defer close(release)
+	m, waiting := &Meter{Code: control.Code{}}, newBacklog(t)
 	grownAfter := func(checks int) int64 {
 		status := control.ProcessStatus{Running: []control.ModuleStatus{{Module: 0}}}
 		for range checks {
@@ -79,13 +102,7 @@ func TestABacklogIsNotGrowthUnlessItStays(t *testing.T) {
 		return status.Grown >> 20
 	}
 	grownAfter(5)
-	for range 400 {
-		request := make([]byte, 256<<10)
-		go func() {
-			<-release
-			runtime.KeepAlive(request)
-		}()
-	}
+	waiting.add(400, 256<<10)
 	runtime.GC()
 	if soon, later := grownAfter(backlogChecks), grownAfter(lastingChecks); soon != 0 || later < 100 {
 		t.Errorf("400 calls that hold 100 MiB count as %d MiB at first, and as %d just after", soon, later)
@@ -93,8 +110,7 @@ func TestABacklogIsNotGrowthUnlessItStays(t *testing.T) {
 }
 
 func TestCallsThatMayStillFinishAreNotALeak(t *testing.T) {
-	calls, release := 0, make(chan struct{})
-	defer close(release)
+	calls, waiting := 0, newBacklog(t)
 	m := &Meter{Code: control.Code{}, Calls: func() int { return calls }}
 	grownAfter := func(checks int) int64 {
 		status := control.ProcessStatus{Running: []control.ModuleStatus{{Module: 0}}}
@@ -106,13 +122,7 @@ func TestCallsThatMayStillFinishAreNotALeak(t *testing.T) {
 		return status.Grown >> 20
 	}
 	wait := func(n int) {
-		for range n {
-			request := make([]byte, 32<<10)
-			go func() {
-				<-release
-				runtime.KeepAlive(request)
-			}()
-		}
+		waiting.add(n, 32<<10)
 		calls += n
 	}
 	grownAfter(5)
@@ -147,13 +157,13 @@ func TestALeakBesideASteadyBacklogIsReportedWithinAWatch(t *testing.T) {
 		m.Annotate(&status)
 		return status.Grown >> 20
 	}
-	var backlog sync.WaitGroup
+	var waiting sync.WaitGroup
 	for range 400 {
-		backlog.Go(func() { <-release })
+		waiting.Go(func() { <-release })
 	}
 	beside := grownAfter(10, 10)
 	close(release)
-	backlog.Wait()
+	waiting.Wait()
 	if after := grownAfter(2*lastingChecks, 0); after < 100 {
 		t.Fatalf("a leak of 100 MiB counts as %d once the backlog has ended", after)
 	}
