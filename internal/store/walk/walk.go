@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -104,22 +105,32 @@ func (w *walk) run(ctx context.Context) error {
 // share divides the slots that are left among the walkers.
 func (w *walk) share() (shares [][]kv.Span) {
 	shards := cmp.Or(w.store.Map(), kv.Unlisted(1))
-	left := make([][]int, len(shards.Shards))
-	for slot := range kv.Slots {
-		if owner := shards.Owner(slot); !w.finished[slot] {
-			left[owner] = append(left[owner], slot)
+	for shard := range shards.Shards {
+		left := w.slotsLeft(shards.Spans(shard))
+		count, room := 0, 0
+		for range left {
+			count++
 		}
-	}
-	for _, slots := range left {
-		for share := range slices.Chunk(slots, len(slots)/walkersPerShard+1) {
-			var spans []kv.Span
-			for _, slot := range share {
-				spans = extend(spans, slot)
+		for slot := range left {
+			if room--; room < 0 {
+				shares, room = append(shares, nil), count/walkersPerShard
 			}
-			shares = append(shares, spans)
+			shares[len(shares)-1] = extend(shares[len(shares)-1], slot)
 		}
 	}
 	return shares
+}
+
+func (w *walk) slotsLeft(spans []kv.Span) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for _, span := range spans {
+			for slot := span.From; slot < span.To; slot++ {
+				if !w.finished[slot] && !yield(slot) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // extend adds a slot that lies above all the spans.
