@@ -38,22 +38,25 @@ The refusal is an ordinary one with a fixed text, so a build of v0.9.0 reads it 
 We expected the pacer to be too slow. The logs showed instead that the starved leader **kept the lead for all 30 s,** beside a follower that was well.
 The managers gave up on its usage after 1.5 s, and so never moved it. The well follower stood for election twice a second, but the third server was starved too, and had just heard from the leader whenever it ran.
 
-So that follower now asks for the lead. When it loses its leader, it asks for the leader's usage and waits as long as that takes. It asks for the hand-over if it lost the leader again meanwhile,
-the leader was stalled for three quarters of the time, and it was never stalled itself. A follower with a bad link fails the second test, and a host that stalls all three fails the last. It uses the managers' two operations, so it works on a leader of v0.9.0.
+So each replica of a shard now notices its own stalls, as it does its disk's. After two of 0.3 s in a row it tells the others that it is unfit to lead. After three, a leader hands over to a follower that is fit, and so stays if all are starved.
+It does not wait for the answers to its last proposals, which its successor has and will commit. The successor gives its election 1.4 s or more. With the usual 0.35 to 0.7 s the votes came too late, and three more elections followed.
 
-These are single runs on two cores, at 750 bookings a second. Two of one shard's three servers ran for 3 ms in every 600.
+**What failed.** At first the well follower asked the leader for its usage, and then for the lead, by the managers' own calls. That passed at half the rate. At the full rate, a new connection to a process that hardly runs took 4 to 6 s, or was lost.
 
-| Requests that touch the shard | Before | After |
+Two of one shard's three servers ran for 3 ms in every 600, under 1,500 bookings a second. Everything shared two cores of a crowded host. About 5,000 requests touch the shard in each 10 s.
+
+| Build | The fault lasts | Requests that were aborted, failed or unknown, in each run |
 | --- | --- | --- |
-| Aborted, failed or unknown | 2,700 of 7,440 | 0 of 7,413 |
-| Refused for all of the client's 20 s | 620 | 316 |
-| Median, with the client's retries | 10.7 s | 1.2 s |
-| Late, of those sent 5 s after the end | 60 | 0 |
-
-The other requests were all done within a second in both runs.
+| Before | 30 s | 4,915 |
+| The follower asks | 30 s | 803, 75 |
+| The same | 10 s | 1,509, 1,450, 1,612, 1,161 |
+| The leader notices | 10 s | 0, 1,187, 0, 60, 1,099 |
+| With a patient election | 10 s | 321, 1,608, 204 |
+| **And no wait for answers (kept)** | 10 s | 0, 300, 412, 5 |
 
 ## What is left
 
+- **The lead takes 2 to 5 s to leave such a leader,** and some of the transactions of those seconds run out of time.
 - **A shard whose three servers all lack the capacity for its unpaced half** still [aborts bookings](bugs/slow-shard-aborts-what-it-should-refuse.md).
 - **A request that is served may take over a second,** since one commit takes 0.6 s or more there. A refusal comes within 0.6 s.
-- **A shard that has no leader is not busy.** Its operations wait their 10 s, so that a restart fails nothing.
+- **A shard that has no leader is not busy.** Its operations wait their 10 s, so that a restart fails nothing. That includes one whose servers are all too starved to keep a leader.

@@ -237,9 +237,13 @@ func (g *Group) use(f func() error) error {
 }
 
 func (g *Group) runTicker() error {
-	for sleep.For(g.ctx, consensus.TickEvery) {
-		trouble := g.health.tick()
+	for last := time.Now(); sleep.For(g.ctx, consensus.TickEvery); {
+		trouble, stalled := g.health.tick(), time.Since(last) >= consensus.LongStall
+		last = time.Now()
 		_ = g.with(func(c *consensus.Core) {
+			if stalled {
+				c.NoteStall()
+			}
 			c.SetTrouble(trouble)
 			if len(g.copying) > 0 {
 				c.Copying()

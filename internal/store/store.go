@@ -192,7 +192,6 @@ func (s *server) serve(ctx context.Context, listener *rpc.Server, socket net.Lis
 	others.Go(func() { s.relay.run(work) })
 	others.Go(func() { s.runBackups(work) })
 	others.Go(func() { s.runHandOvers(work) })
-	others.Go(func() { s.runRelief(work) })
 	others.Go(func() { s.shortenHearing(work) })
 	broken := make(chan error, 1)
 	others.Go(func() { broken <- listener.Serve(socket) })

@@ -30,6 +30,7 @@ type election struct {
 	excusedUntil int64
 
 	ledSince    int64
+	stalls      stalls
 	resignUntil int64
 	yieldUntil  int64  // proposals are held until then, for a successor to catch up
 	heir        uint64 // the seat that HandOver chose for that yield, if any

@@ -66,7 +66,7 @@ func (c *Core) deposed() {
 }
 
 func (c *Core) fit() bool {
-	return !c.disk.full && c.now-c.disk.stalledAt > unfitTicks && c.now >= c.election.resignUntil
+	return !c.disk.full && c.now-c.disk.stalledAt > unfitTicks && c.now >= c.election.resignUntil && !c.starved()
 }
 
 // Resign makes a leader hand over, and reports whether there is anyone to take over.
@@ -154,17 +154,17 @@ func (c *Core) successor() uint64 {
 }
 
 // handOver ends a yield once the successor has the whole log and, unless the
-// disk has stalled, every proposal in it has its answer.
+// disk or the process has stalled, every proposal in it has its answer.
 func (c *Core) handOver() {
 	if c.now >= c.election.yieldUntil {
 		return
 	}
 	to := cmp.Or(c.election.heir, c.successor())
 	drained := len(c.requests.pending) == 0 || c.disk.waited(c.now) >= stallTicks
-	if to == raft.None || !drained || c.progress()[to].Match < c.last.Index {
+	if to == raft.None || !drained && !c.starved() || c.progress()[to].Match < c.last.Index {
 		return
 	}
-	c.sendRaft(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), To: new(to), Term: new(c.hard.Term)})
+	c.sendRaft(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), To: new(to), Term: new(c.hard.Term), Context: c.handOverReason()})
 	c.stepDown()
 	c.wait(leaseTicks)
 }

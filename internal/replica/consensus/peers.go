@@ -177,6 +177,7 @@ func (c *Core) follow(m *pb.Message) {
 			return
 		}
 		c.wait(leaseTicks)
+		c.noteHandOverReason(m.Context)
 	}
 	c.step(m)
 	if c.config.disabledRules.trustAtCommit && m.GetType() == pb.MsgApp && c.log.applied.Index >= m.GetCommit() {

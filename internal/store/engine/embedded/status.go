@@ -8,9 +8,6 @@ func (e *Engine) Status() replica.Status {
 	return status
 }
 
-// Watch is Status, with a channel that is closed when the leader or this server's role changes.
-func (e *Engine) Watch() (replica.Status, <-chan struct{}) { return e.group.Status() }
-
 // Resign has this server hand over the lead, and reports whether another can take it.
 func (e *Engine) Resign() bool { return e.group.Resign() }
 
