@@ -32,8 +32,8 @@ It has 24 requests running and a line of 48, refuses the rest at once, never ign
 | A line of 128, and dials ignored from 40 ms of lateness | 67, 54 |
 | A line of 256, and the same | 3†, 3† |
 
-The door served 74% with half the CPU, and refused nothing in stalls, in one run each. A cold pool that doubled half the best rate for a second, as a lost zone's clients do, had 845, 1,570 and 158 attempts refused.
-Today's gateway refused 567 and 309 of those, though it had had only 2 s to learn the usual rate. So that imitation is harsher than a real zone's loss, and neither design was run through one.
+The door served 74% with half the CPU and 103% at twice the best rate, and refused nothing in stalls, in one run each. A cold pool that doubled half the best rate for a second, as a lost zone's clients do, had 845, 1,570 and 158 attempts refused.
+Today's gateway refused 567, 309 and none of those, though it had had only 2 s to learn the usual rate. So that imitation is harsher than a real zone's loss, and neither design was run through one.
 
 Priority alone made today's gateway worse at twice the best rate: 43†, 35† and 69, against 96, 100 and 103. Our guess is that starved work keeps its connections, and that the limits shrink for the longer queue.
 
@@ -57,6 +57,18 @@ Most rows also shut the port at 40 ms of lateness, and not at 15.
 
 Each step towards 80% is a step towards refusing a burst. Early at 20 ms is the best that the model allows, but then a clump of a few dozen requests on new connections starts a second of refusals.
 That is how [a cut-off zone collapsed a fleet](zone-cut-collapse.md), and we could not run that check, which needs 32 cores. Yielding also needs the privilege to undo it, and would starve programs that share a host.
+
+## The check itself
+
+These ran at `--best 3400` with whole triggers, at a load average of 105 to 165. The second row has the limiter as it was before the census of hot keys. No lease was lost, and stalls drew no refusal in their one run.
+
+| Code | Half the CPU | 2× | 3× |
+| --- | --- | --- | --- |
+| b8db1834 | **73%, over 10 s**; 96%, 0 s; 93%, 0 s; 94%, 0 s | 95%, 1 s; 92%, 1 s | **12%, 5 s** |
+| The same, with the earlier limiter | **79%, over 10 s**; **25%, 7 s**; 86%, 1 s | 91%, 1 s | |
+
+**The failure to recover from half the CPU is a lead that we did not trace.** In the run whose seconds we read, a quarter of all requests went on timing out at the usual load, and almost none was refused. That is one gateway's share.
+Our guess is that its port stays flooded: each connection that it answers goes to a request that is about to time out, and is closed with it, while the ignored dials keep the flood going.
 
 ## What stands in the way
 

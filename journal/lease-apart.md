@@ -16,6 +16,6 @@ The gateway's rights are an atomic pointer, and only a change of version or of t
 
 **Cost.** The leader has one more connection for each node, and makes their handshakes in the seconds after an election. A node whose session alone is broken keeps its lease for 10 s longer, and its replicas count against limits for that time.
 
-**What it does not do.** A renewal still waits in the machine's queue of packets, so one that is over 7 s late loses the lease. We did not reproduce a lost lease on the rig before the change, so its gain there is not measured.
+**What it does not do.** A renewal still waits in the machine's queue of packets, so one that is over 7 s late loses the lease. We did not reproduce a lost lease on the rig before the change, so its gain there is not measured. After it, a collapse of 10 s at three times the best rate ended no session and no lease, in one run.
 
 **Tests.** `TestALeaseOutlastsItsSessionButNotForGood`, `TestTheSessionRenewsIfTheLeaderRefusesToApart` and `TestARenewalDoesNotQueueBehindRequests`.
