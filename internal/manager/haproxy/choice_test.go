@@ -41,6 +41,12 @@ func machine(t *testing.T, name string, routes int, serve http.HandlerFunc) admi
 // follow updates the proxy until every gateway is healthy, and it has the whole plan.
 func (r running) follow(plan *admin.Gateways) {
 	r.t.Helper()
+	// On a busy host an update sets only commandsAtOnce owners, so the updates are counted, and not timed.
+	for updates := 1; must.Have(r.Update(r.t.Context(), plan))(r.t).Behind; updates++ {
+		if updates > (len(r.table.entries)+len(r.has))/commandsAtOnce {
+			r.t.Fatalf("the proxy is still behind after %d updates", updates)
+		}
+	}
 	must.Eventually(r.t, "every gateway is healthy", func() bool {
 		result := must.Have(r.Update(r.t.Context(), plan))(r.t)
 		return len(result.Down) == 0 && !result.Behind

@@ -1,6 +1,7 @@
 package haproxy
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"fmt"
@@ -15,7 +16,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -197,8 +197,7 @@ func TestTakingAFileBackKeepsTheOperatorsEdit(t *testing.T) {
 
 func TestOnlySaturatedGatewaysAreSparedTheirExcess(t *testing.T) {
 	t.Parallel()
-	// The proxy lets a few through in each 100 ms, which on a busy host may be all that one sender sends.
-	const rounds, flooders = 500, 8
+	const requests, burst = 500, 100
 	var reached [3]atomic.Int32
 	r, routes := start(t), []string{"/saturated", "/refusing", "/well"}
 	serve := func(w http.ResponseWriter, request *http.Request) { // A resend may go to any gateway, so each answers by the route.
@@ -213,26 +212,36 @@ func TestOnlySaturatedGatewaysAreSparedTheirExcess(t *testing.T) {
 		}
 	}
 	r.follow(&admin.Gateways{Routes: routes, List: []admin.Gateway{machine(t, "m1", 3, serve), machine(t, "m2", 3, serve)}})
-	r.client.Transport.(*http.Transport).MaxIdleConnsPerHost = flooders + 2
-	check := func(route int) {
-		response, text := r.send(http.MethodGet, "http://x"+routes[route]) //nolint:bodyclose // send has
+	check := func(route int, response *http.Response, text string) {
 		saturated := response.Header.Get("Placewell-Saturated") == "true"
 		if response.Header.Get("Placewell-Outcome") != "refused" || saturated != (route == 0) || route > 0 && !strings.HasPrefix(text, "m") {
-			t.Errorf("%s got %s: %s", routes[route], response.Status, text)
+			t.Fatalf("%s got %s: %s", routes[route], response.Status, text)
 		}
 	}
+	// The proxy passes a few in each 100 ms. On a busy host only a burst, which waits for no answer, is sure to be more.
 	must.Eventually(t, "most requests for saturated gateways end at HAProxy", func() bool {
-		for i := 0; i < rounds && !t.Failed(); i++ {
-			var senders sync.WaitGroup
-			for range flooders {
-				senders.Go(func() { check(0) })
-			}
-			senders.Go(func() { check(1) })
-			senders.Go(func() { check(2) })
-			senders.Wait()
+		conns := make([]net.Conn, burst*len(routes))
+		for i := range conns {
+			conns[i] = r.dial()
+			defer conns[i].Close()
 		}
-		return reached[0].Swap(0) < rounds*flooders/2 || t.Failed()
+		r.tally(routes[0], 10) // The gateways have now said that they are saturated.
+		reached[0].Store(0)
+		for i, conn := range conns {
+			fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: x\r\n\r\n", routes[i%len(routes)])
+		}
+		for i, conn := range conns {
+			response := must.Have(http.ReadResponse(bufio.NewReader(conn), nil))(t) //nolint:bodyclose // Its connection is closed.
+			check(i%len(routes), response, string(must.Have(io.ReadAll(response.Body))(t)))
+		}
+		return reached[0].Load() < burst/2
 	})
+	for range requests {
+		for route, path := range routes {
+			response, text := r.send(http.MethodGet, "http://x"+path) //nolint:bodyclose // send has
+			check(route, response, text)
+		}
+	}
 }
 
 // reloadByHand returns once a new worker serves.
