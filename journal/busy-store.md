@@ -53,6 +53,9 @@ Two of one shard's three servers ran for 3 ms in every 600, under 1,500 bookings
 | The leader notices | 10 s | 0, 1,187, 0, 60, 1,099 |
 | With a patient election | 10 s | 321, 1,608, 204 |
 | **And no wait for answers (kept)** | 10 s | 0, 300, 412, 5 |
+| The same | 30 s | 139, 829 |
+
+**The case allows about 300, so it does not yet pass dependably.** In the last run 6% of the other requests were late too, and a fifth of those sent 5 s after the fault. The two cores were full in both of the last runs, and we have not tried more.
 
 ## What is left
 
