@@ -93,12 +93,21 @@ type load struct {
 	usual atomic.Int32
 	// seen counts the calls that usual is the mean of, up to usualCalls.
 	seen atomic.Int32
+	// newUntil is a time.Duration since epoch, which the first call sets.
+	newUntil atomic.Int64
 }
 
 const usualScale, usualCalls = 1 << 10, 1 << 7
 
+// A link's first calls say little of what is usual, and at a cut every link has its first at once. If calls left their partners
+// for that, the dials and packets would make a real backlog. So for newTime a link may have up to newMargin more under way.
+const newTime, newMargin = time.Second, 8
+
 func (l *load) enter() {
 	usual, seen := l.usual.Load(), l.seen.Load()
+	if seen == 0 {
+		l.newUntil.Store(int64(time.Since(epoch) + newTime))
+	}
 	if seen < usualCalls {
 		seen = l.seen.Add(1)
 	}
@@ -106,7 +115,13 @@ func (l *load) enter() {
 }
 
 // backedUp reports whether clearly more calls are under way than usual, as when the peer has stalled.
-func (l *load) backedUp() bool { return l.calls.Load() > 3*l.usual.Load()/usualScale/2+1 }
+func (l *load) backedUp() bool {
+	excess := l.calls.Load() - (3*l.usual.Load()/usualScale/2 + 1)
+	if excess <= 0 {
+		return false
+	}
+	return excess > newMargin*(usualCalls-l.seen.Load())/usualCalls || time.Since(epoch) >= time.Duration(l.newUntil.Load())
+}
 
 func (l *link) load(route int) *load { return &l.loads[route+1] }
 

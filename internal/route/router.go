@@ -130,7 +130,7 @@ func (r *Router) rebuild(routes *control.Routes, peers *control.Peers) {
 	r.follow(t)
 	r.table.Store(t)
 	r.meet(t)
-	r.cover(t)
+	r.cover(t, leisure(peers))
 	time.AfterFunc(settleTime, func() { r.settle(t, routes) })
 }
 

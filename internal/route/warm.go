@@ -25,6 +25,9 @@ const (
 	droppedPeerTimeout = 3 * time.Second
 	// dialGap spaces out dials, since a burst of them delays a small machine's requests.
 	dialGap = 15 * time.Millisecond
+	// spareGap spaces out the dials for a pool that has partners. A version's first calls would otherwise
+	// start all that are left, on every machine at once, and at dialGap they take a quarter of a core.
+	spareGap = 250 * time.Millisecond
 	// warmTime is how long the dials that no call waits for are spread over.
 	warmTime = 3 * time.Second
 	// Every machine hears of a key's new owner at once. So each waits for a random part
@@ -32,6 +35,9 @@ const (
 	crowdGap, crowdTime = 20 * time.Millisecond, 10 * time.Second
 	// Before its version's cut an owner has no calls to delay, and gives way to the other version's. It takes its crowd this many times as fast.
 	startingHaste = 2
+	// But the handshakes' packets give way to nothing, and every machine hears of a new version's peers at once.
+	// So the first dials are spread over at least startingGap for each machine, up to startingTime.
+	startingGap, startingTime = 60 * time.Millisecond, time.Second
 )
 
 // A pool is a set of peers that can take the same call.
@@ -43,10 +49,13 @@ type pool struct {
 	partners atomic.Pointer[partners]
 }
 
-// pick is leastLoaded. Each call that leaves this machine also opens one more link.
+// pick is leastLoaded. Each call that leaves this machine also opens one more link, unless the pool has partners and one was opened lately.
 func (p *pool) pick(route int, tried []*link) *link {
 	l := leastLoaded(p.links, route, tried)
-	if !p.whole.Load() && (l == nil || !l.sameMachine) && !slices.ContainsFunc(p.links, (*link).openInTurn) {
+	if p.whole.Load() || l != nil && (l.sameMachine || p.partners.Load() != nil && l.router.dialledLately()) {
+		return l
+	}
+	if !slices.ContainsFunc(p.links, (*link).openInTurn) {
 		p.whole.Store(true)
 	}
 	return l
@@ -70,6 +79,12 @@ func (r *Router) turn() time.Duration {
 	return wait
 }
 
+func (r *Router) dialledLately() bool {
+	r.turns.Lock()
+	defer r.turns.Unlock()
+	return time.Since(r.nextTurn) < spareGap
+}
+
 // meet opens the links that the first calls will use: to the partners that the plan expects
 // it to call, and to every owner of keys, since callers agree on a key's owner only if each
 // can reach them all. Until then its keys go to the next in rank. The caller holds mu.
@@ -83,21 +98,34 @@ func (r *Router) meet(t *table) {
 			}
 		}
 	}
-	crowding := min(crowdGap*time.Duration(t.peers.Fleet+1), crowdTime)
-	if t.peers.Starting {
-		crowding /= startingHaste
-	}
 	for module := range t.holders {
 		if !r.picksOwners(module) {
 			continue
 		}
 		for _, l := range t.holders[module].links {
 			if !l.sameMachine {
-				l.open(rand.N(crowding))
+				l.open(rand.N(crowding(t.peers)))
 				r.awaited = append(r.awaited, l)
 			}
 		}
 	}
+}
+
+// crowding returns over how long the fleet's dials to a new owner of keys are spread.
+func crowding(peers *control.Peers) time.Duration {
+	usual := min(crowdGap*time.Duration(peers.Fleet+1), crowdTime)
+	if !peers.Starting {
+		return usual
+	}
+	return max(usual/startingHaste, leisure(peers))
+}
+
+// leisure returns over how long a version's first dials are spread. A call that waits for one hurries it.
+func leisure(peers *control.Peers) time.Duration {
+	if !peers.Starting {
+		return 0
+	}
+	return min(startingGap*time.Duration(peers.Fleet+1), startingTime)
 }
 
 // met reports whether nearly all the links that meet opened have been dialled, with or without success.
@@ -132,8 +160,8 @@ func (r *Router) narrowed(peers []control.Peer, shape control.Shape) []control.P
 	return slices.SortedFunc(slices.Values(peers), func(a, b control.Peer) int { return cmp.Compare(distance(a), distance(b)) })[:2*window]
 }
 
-// cover opens the links on this machine, and one to each module that has no other.
-func (r *Router) cover(t *table) {
+// cover opens the links on this machine, and one to each module that has no other, within spread.
+func (r *Router) cover(t *table, spread time.Duration) {
 	for _, l := range r.links {
 		if l.sameMachine {
 			l.open(0)
@@ -152,7 +180,7 @@ func (r *Router) cover(t *table) {
 			}
 		}
 		if best != nil {
-			best.open(0)
+			best.open(rand.N(spread + 1))
 		}
 	}
 }
@@ -161,7 +189,7 @@ func (r *Router) cover(t *table) {
 func (r *Router) standIn() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.cover(r.table.Load())
+	r.cover(r.table.Load(), 0)
 }
 
 // settle opens every link that the plan will use, unless t has been replaced.

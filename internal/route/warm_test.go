@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/control"
@@ -52,6 +53,63 @@ func TestAProcessDialsWhereItsCallsArePlannedOrGo(t *testing.T) {
 	routes := &control.Routes{Shapes: testRoutes.Shapes, Calls: []control.CallRoute{{Shares: []control.Share{{Shape: 1, Weight: 1}}}}}
 	self := control.Peer{Machine: "caller", Incarnation: unplanned.config.Self}
 	awaitOpened(t, routerFor(t, routes, []control.Peer{self}, backs, stocks), 1, 4, 4)
+}
+
+func TestCallsThatLeaveAPartnerOpenSpareLinksOnlyNowAndThen(t *testing.T) {
+	routes := &control.Routes{Shapes: testRoutes.Shapes, Calls: []control.CallRoute{{Shares: []control.Share{{Shape: 1, Weight: 1}}}}}
+	backs, _ := replicas(t, "back", 6)
+	r := routerFor(t, routes, nil, backs, nil)
+	r.Steer(&control.Steering{Partners: [][]control.Partner{nil, {{Incarnation: backs[2].Incarnation, Weight: 1}}, nil}})
+	partner := r.links[backs[2].Incarnation]
+	for _, peer := range backs[2:4] {
+		l := r.links[peer.Incarnation]
+		l.open(0)
+		eventually(t, "the partner and a spare are connected", func() bool { return l.usable() != nil })
+	}
+	partner.calls(0).Store(10)
+	opens := func(lastTurn time.Time) int {
+		before := opened(r)[1]
+		r.turns.Lock()
+		r.nextTurn = lastTurn
+		r.turns.Unlock()
+		r.pick(toBack, nil)
+		return opened(r)[1] - before
+	}
+	if n := opens(time.Now().Add(time.Hour)); n != 0 {
+		t.Errorf("a call opened %d links while another was being dialled", n)
+	}
+	if n := opens(time.Now().Add(-spareGap)); n != 1 {
+		t.Errorf("a call opened %d links long after the last dial", n)
+	}
+}
+
+func TestOnlyANewLinkMayHaveABurstOfCalls(t *testing.T) {
+	for _, each := range []struct {
+		earlier, calls int32
+		newFor         time.Duration
+		want           bool
+	}{{3, 5, time.Hour, false}, {3, 12, time.Hour, true}, {3, 5, 0, true}, {usualCalls, 5, time.Hour, true}} {
+		l := new(load)
+		for range each.earlier {
+			l.enter()
+			l.calls.Add(-1)
+		}
+		if time.Duration(l.newUntil.Load()) < newTime {
+			t.Fatal("the first call did not make the link new")
+		}
+		l.newUntil.Store(int64(time.Since(epoch) + each.newFor))
+		if l.calls.Store(each.calls); l.backedUp() != each.want {
+			t.Errorf("backedUp is wrong for %+v", each)
+		}
+	}
+}
+
+func TestANewVersionSpreadsItsDialsToOwnersByTheFleetsSize(t *testing.T) {
+	for fleet, want := range map[int]time.Duration{1: 120 * time.Millisecond, 16: time.Second, 512: 5 * time.Second} {
+		if got := crowding(&control.Peers{Fleet: fleet, Starting: true}); got != want {
+			t.Errorf("%d machines dial over %v, not %v", fleet, got, want)
+		}
+	}
 }
 
 func TestAGatewayDialsWhereItsRequestsEnter(t *testing.T) {
