@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/field"
@@ -124,12 +123,12 @@ func (o *overlap) postLegs(legs []kv.Leg) (receipts int) {
 			return 0
 		}
 	}
-	order := slices.All(legs)
+	first, step := 0, 1 // An iterator would move every request's overlap to the heap.
 	// The deciding leg stays unsent if the gateway knows another leader. Had the others gone, the gateway would wait for its receipt.
 	if last := len(legs) - 1; last >= 0 && leaders[last] != o.leader {
-		leaders[last], order = o.leader, slices.Backward(legs)
+		leaders[last], first, step = o.leader, last, -1
 	}
-	for i := range order {
+	for i := first; i >= 0 && i < len(legs); i += step {
 		if !o.post(i, legs[i].Write, &legs[i].Step, leaders[i]) {
 			break
 		}
