@@ -1,6 +1,7 @@
 package embedded
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,10 +21,10 @@ func setRows(t *testing.T, e *Engine, count int, value []byte) {
 	must.Pass(t, <-done)
 }
 
-// storeRows returns once the database has the first row.
+// storeRows returns once the database has the first row. It asks for no compaction, since the next would have to wait ten times as long.
 func storeRows(t *testing.T, e *Engine) {
-	e.group.CompactSoon([]byte("r"), []byte("s"))
 	must.Eventually(t, "the rows are stored", func() bool {
+		must.Pass(t, e.group.WithFiles(t.Context(), func(context.Context, string, uint64) error { return nil }))
 		r := must.Have(e.newReader(nil))(t)
 		defer r.close()
 		_, inMemory := r.changed("r000000")
@@ -37,9 +38,9 @@ func TestRangesThatPassDeletedRowsHaveThemDropped(t *testing.T) {
 	setRows(t, e, 10*leastPassed, []byte{1})
 	storeRows(t, e)
 	setRows(t, e, 10*leastPassed, nil)
-	wasteful := func() (wasted bool) {
+	wasteful := func(ranges int) (wasted bool) {
 		must.Pass(t, e.View(t.Context(), func(r engine.Reader) error {
-			for range mostPassed/(10*leastPassed) + 1 { // So one view is enough to ask, however slow the host is.
+			for range ranges {
 				must.Have(r.Range("r", "s", 10, 1<<20))(t)
 			}
 			wasted = r.(view).waste.passed > 0
@@ -47,10 +48,10 @@ func TestRangesThatPassDeletedRowsHaveThemDropped(t *testing.T) {
 		}))
 		return wasted
 	}
-	if !wasteful() {
+	if !wasteful(mostPassed/(10*leastPassed) + 1) { // So one view is enough to ask, however slow the host is.
 		t.Fatal("the range passed no deleted rows")
 	}
-	must.Eventually(t, "a range passes them no more", func() bool { return !wasteful() })
+	must.Eventually(t, "a range passes them no more", func() bool { return !wasteful(1) })
 }
 
 func TestReadingAheadGivesUpAtItsBound(t *testing.T) {
