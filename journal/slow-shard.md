@@ -22,6 +22,8 @@ We had blamed the clients' retries, and planned to have the shard refuse claims.
 | A client that had no reply for 250 ms asked every server who leads, and then asked for forwarding ten times a second | Up to 196 such calls a second, beside 490 useful ones. A search went on for 10 s, even while replies came | The wait follows the shard's recent delay, forwarding backs off, and any reply ends a search. A search that only silence has caused spares the leader |
 | A retry of a running request took two writes and a read | | One write and a read |
 
+A receipt from a stalled follower can come after the answer to the probe, so a client [then asks the leader for it](bugs/stalls-have-commits-repaired.md).
+
 The first two also struck with no starved shard. A write's p99 on the real hosts was about 100 ms.
 
 ## Beyond its capacity
@@ -92,6 +94,5 @@ A run at `441bdcca` **failed too.** It had the first two fixes and pacing, but n
 ## What stands in the way
 
 - **About half of a shard's load cannot be paced.** It is the writes of transactions whose keys lie elsewhere, and no gateway knows beforehand which shards a request will use. A shard with under half the capacity that it needs still falls behind.
-- **A few commits are still repaired in stalls.** The test first allowed none, and failed in two runs of ten, with 1 and 5 of about 360. It now allows 15, which only bounds the bug: `TestAShardThatStallsHasNoCommitRepaired` keeps the limit of none, as an expected failure. A receipt from a stalled follower [can come after the answer to the probe](bugs/stalls-have-commits-repaired.md).
 - **A change of leader at a saturated shard costs seconds,** since every posted write is then repaired and every client searches.
 - **A process has no priorities among its goroutines.** A job or a task that fills a module's cores still delays that module's bookings.

@@ -21,3 +21,12 @@ In the second case a majority hardly ever runs together, so every hop waits for 
 The seed now fixes the times, and every run of the test has both cases. The first keeps the limit of 8 stalls. The second allows 11, and the wait for a turn. Neither allows a repair, where the old test allowed 15.
 
 The simulation also read the host's own clock for leases, pauses and steps of the date, except under the race detector. It now reads only simulated time.
+
+**The other limits.** We measured every figure that the simulation bounds. The thinnest margin is that of `TestJobsYieldToBookings`, whose median booking may take 280 ms.
+
+| Threads | With jobs that yield | With jobs that do not |
+| --- | --- | --- |
+| 4 | 86 to 219 ms, in 178 runs | 332 to 409 ms, in 6 |
+| 1 | 70 to 172 ms, in over 200 | 166 to 240 ms, in 6 |
+
+One thread would widen the margin, but the test would then pass with no yielding, so it keeps its threads.

@@ -8,7 +8,8 @@
 // compares the store with a model of what may have been lost.
 //
 // A seed fixes the workload, the procedures and their timing. It does not fix Go's
-// scheduler or the servers' own random numbers, so a failure may need a few runs.
+// scheduler or the servers' own random numbers, so a failure may need a few runs. On one
+// thread, more messages share a packet, so measure the tests of starved shards on several.
 //
 //	go test ./internal/store/sim -seeds 500
 //	go test ./internal/store/sim -seed 7 -v    # with the servers' logs
