@@ -52,3 +52,49 @@ These runs took turns. The new code also had the slower dials below. The host wa
 | an invoice's, which is a plain keyed route | 56, 82, 53 | 60, 63, 72 | 69, 51, 57 |
 
 The fetch is shorter and its first burst is gone. **The p99 through the rollout did not leave the old range.** No request failed in any run.
+
+## The cut
+
+**At a cut every link is new.** A call leaves its partner when clearly more calls than usual are under way there, and a new link takes the usual from its first few. So the first burst looked like a backlog on every machine at once.
+Each call that left opened a spare link, and the fleet made 66 to 94 handshakes in 150 ms, with up to 30% more packets. That made a real backlog, which a machine that is 85% busy needs a quarter of a second to clear.
+
+- For its first second, a link may now have up to eight more calls under way. The margin shrinks over its first 128 calls.
+- A pool that has partners opens a spare link at most every 250 ms, unless it has no other usable one.
+- A version's first dials are spread over 60 ms for each machine, up to a second. On twenty machines, about 200 had come within half a second.
+
+Both columns have the smaller fetch, and took turns ([patch](patches/account-of-a-cut.patch)). A third run without these rules had no cut before its traffic ended, on a badly contended host.
+In this prototype the margin had no limit in time, and the node did not search `/proc` as the version left the idle class. That search takes 2 ms, comes 300 ms before the cut, and did not show in the bookings, so it stays.
+
+| | without | with the three rules |
+| --- | --- | --- |
+| dials in the 150 ms around the cut | 66, 94 | 0, 2, 0 |
+| a machine's packets in the worst 50 ms, against about 215 | 258, 273 | 224, 229, 224 |
+| a booking's p50 in the worst 50 ms | 54, 66 | 33, 42, 36 |
+| its p99 in the second around the cut | 75, 91 | **46, 51, 44** |
+
+**Two wrong guesses.** We first blamed the dials alone. With the second rule and a part of the third, the cut's second still had a p99 of 80, 55 and 93 ms, against 88, 76 and 77. And seven machines hardly showed the burst, since their groups have few spares.
+The first rule was not timed by itself.
+
+**The price.** A partner that stalls in a link's first second holds up to eight more of a route's calls from each caller. The last dial may come up to a second later, and the cut with it. Fleets of 512 machines or more dial their keys' owners as before.
+
+## Not kept
+
+[Variants](patches/idle-turns.patch) took turns of 0.5 s at peak, in three runs. The first idea extends [giving way](giving-way.md) to the kernel's queue. A thread in the idle class echoes a signal, so a call that has a delay goes on only once the core has nothing else to do, or after 8 ms.
+
+| | a booking's p50 | its p99 | a quote's p99 | packets a request |
+| --- | --- | --- | --- | --- |
+| as it is | 21.7, 21.9, 22.3 | 33.0, 34.2, 35.3 | 35, 38, 35 | 10.5, 10.3, 10.0 |
+| such calls wait for an idle core | 20.5, 20.4, 21.1 | 31.6, 30.9, 31.4 | 47, 47, 42 | 10.6, 10.5, 10.1 |
+| so do their answers and shared packets, and the thread yields first | 19.6, 19.4, 20.2 | 30.7, 27.5, 31.2 | 55, 57, 53 | 10.4, 10.0, 9.9 |
+| answers and shared packets give way only within their process | 21.5, 21.4, 22.0 | 32.6, 32.0, 37.5 | 36, 37, 34 | 10.5, 10.1, 10.0 |
+| twice the delay | 21.5, 21.4, 22.1 | 34.3, 31.5, 34.3 | 51, 49, 49 | 10.0, 9.7, 9.6 |
+| no collection, as a bound | 21.7, 21.3, 22.2 | 32.7, 29.7, 33.1 | 35, 37, 34 | 10.4, 10.2, 10.1 |
+
+We expected the idle core to take 9 ms off the median, and it took 2. That gains a booking an eighth of its p99, costs a quote half, helps only on one core, and needs a private function of Go's runtime.
+
+## What stands in the way
+
+**28 ms is out of reach at this load.** With no rollout, and with other routes' calls held back for an idle core, the gateway's p99 was still 28 to 31 ms, and the client sees 4 more. Over half of a machine's work is packets, and those that arrive wait in one line.
+Only a lower load, or fewer calls than [the least that fit](critical-layout.md#the-least-number), would shorten that.
+
+The old version's standby also begins on every machine in the same instant, 2 s after the cut. On seven machines, `perf` showed its collections and the node's reserve taking a fifth of a core for 0.1 s, and a tenth for 0.4 s more. That was not changed.
