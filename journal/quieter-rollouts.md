@@ -77,6 +77,22 @@ The first rule was not timed by itself.
 
 **The price.** A partner that stalls in a link's first second holds up to eight more of a route's calls from each caller. The last dial may come up to a second later, and the cut with it. Fleets of 512 machines or more dial their keys' owners as before.
 
+## Both changes, as kept
+
+Three more pairs took turns, with `--standby 5s`. **They rank nothing,** since the host was badly contended in five of the six runs. No old run cut before its traffic ended.
+The third was overloaded before its deploy, with machines 91% busy, and left 55,888 requests not done. We did not find out why, beyond the host. No other run failed a request.
+
+| | old | new |
+| --- | --- | --- |
+| the cores' wait for their host, s | 262, 230, 277 | 406, 286, 1 |
+| the client's p99 in the 20 s before, ms | 278, 179, 3,817 | 107, 237, 41 |
+| through the rollout | 667, 146, none | 91, 93, 46 |
+| command to cut, s | 37, 36, 49 | 24, 19, 16 |
+| the gateway's p99 in the second around the cut, ms | | 70, 57, 62 |
+
+The one quiet run had 46 ms through the rollout, which is 1.11 times the p99 before, and cut after 16 s. The old code's three quiet runs had 50 to 52 ms and 21 to 25 s, on another host and with `--standby 15s`.
+Its second around the cut, at 62 ms, was slower than the prototype's, though no new run had a burst of dials there.
+
 ## Not kept
 
 [Variants](patches/idle-turns.patch) took turns of 0.5 s at peak, in three runs. The first idea extends [giving way](giving-way.md) to the kernel's queue. A thread in the idle class echoes a signal, so a call that has a delay goes on only once the core has nothing else to do, or after 8 ms.
