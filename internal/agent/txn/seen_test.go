@@ -125,7 +125,8 @@ func TestUpdatesAndBlindWritesSideBySideCommit(t *testing.T) {
 		wantError(t, state.Atomically(p.Context(), sideBySide(leg, inNear(leg), inFar(leg))), nil)
 		wantBalances(p.Context(), t, map[string]int{"a": 6})
 		wantLostChange(t, "the Put may hold an Update's result", state.Atomically(p.Context(), inTurn(sideBySide(addToA, inFar(addToA), inNear(deleteA)), putA)))
-		wantError(t, state.Atomically(p.Context(), inTurn(sideBySide(putA, inFar(putA), inNear(deleteA)), sideBySide(inFar(addToA)), getA, putA)), nil)
+		// A call that waits kv.WoundAfter for a record's first write takes it to have met a lock. So that write arrives beforehand.
+		wantError(t, state.Atomically(p.Context(), inTurn(putA, state.Flush, sideBySide(putA, inFar(putA), inNear(deleteA)), sideBySide(inFar(addToA)), getA, putA)), nil)
 		wantBalances(p.Context(), t, map[string]int{"a": 100})
 	})
 }
