@@ -74,6 +74,22 @@ func (r running) send(method, url string) (*http.Response, string) {
 	return response, string(must.Have(io.ReadAll(response.Body))(r.t))
 }
 
+// burst sends a GET for each path on a connection of its own, and only then reads the answers.
+func (r running) burst(paths []string, answered func(i int, response *http.Response, text string)) {
+	conns := make([]net.Conn, len(paths))
+	for i := range conns {
+		conns[i] = r.dial()
+		defer conns[i].Close()
+	}
+	for i, conn := range conns {
+		fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: x\r\n\r\n", paths[i])
+	}
+	for i, conn := range conns {
+		response := must.Have(http.ReadResponse(bufio.NewReader(conn), nil))(r.t) //nolint:bodyclose // Its connection is closed.
+		answered(i, response, string(must.Have(io.ReadAll(response.Body))(r.t)))
+	}
+}
+
 // twoEach returns a plan in which each route has two gateways of its own, which answer with serve.
 func twoEach(t *testing.T, routes []string, serve func(route int, w http.ResponseWriter)) *admin.Gateways {
 	plan := &admin.Gateways{Routes: routes}
@@ -220,20 +236,9 @@ func TestOnlySaturatedGatewaysAreSparedTheirExcess(t *testing.T) {
 	}
 	// The proxy passes a few in each 100 ms. On a busy host only a burst, which waits for no answer, is sure to be more.
 	must.Eventually(t, "most requests for saturated gateways end at HAProxy", func() bool {
-		conns := make([]net.Conn, burst*len(routes))
-		for i := range conns {
-			conns[i] = r.dial()
-			defer conns[i].Close()
-		}
 		r.tally(routes[0], 10) // The gateways have now said that they are saturated.
 		reached[0].Store(0)
-		for i, conn := range conns {
-			fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: x\r\n\r\n", routes[i%len(routes)])
-		}
-		for i, conn := range conns {
-			response := must.Have(http.ReadResponse(bufio.NewReader(conn), nil))(t) //nolint:bodyclose // Its connection is closed.
-			check(i%len(routes), response, string(must.Have(io.ReadAll(response.Body))(t)))
-		}
+		r.burst(slices.Repeat(routes, burst), func(i int, response *http.Response, text string) { check(i%len(routes), response, text) })
 		return reached[0].Load() < burst/2
 	})
 	for range requests {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -64,7 +65,10 @@ func TestChecksThatNearlyAllGetNoAnswerAreNotBelieved(t *testing.T) {
 			}
 			failing.Store(int32(down))
 			must.Eventually(t, "the checks fail", func() bool { return len(must.Have(r.Update(t.Context(), plan))(t).Down) == down })
-			return len(r.tally("/a", 200)) == used
+			// The doubt lasts only for longAbsence, which a busy host may need for 200 requests in turn.
+			answers := map[string]bool{}
+			r.burst(slices.Repeat([]string{"/a"}, 200), func(_ int, _ *http.Response, text string) { answers[text] = true })
+			return len(answers) == used
 		})
 	}
 }

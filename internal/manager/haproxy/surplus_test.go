@@ -66,10 +66,19 @@ func TestACrowdIsThrottledFromItsFirstRefusalUntilItsAnswersAreNoLongerMarked(t 
 	if refused := c.refused("/a", http.Header{"Placewell-Surplus": {"route"}}); refused > 0 || c.told.Load() > 0 {
 		t.Errorf("before any refusal, %d were refused and %d were said to be throttled", refused, c.told.Load())
 	}
-	c.refuses.Store(true)
-	c.servedBy("/a")
-	c.refuses.Store(false)
-	must.Eventually(t, "most of the crowd ends at the proxy", func() bool { return c.refused("/a", nil) > 100 && c.told.Load() > 0 })
+	must.Eventually(t, "most of the crowd ends at the proxy", func() bool {
+		began, anew := time.Now(), c.told.Swap(0) == 0 // The throttle has yet to begin, or has lapsed in a stall of the host.
+		if anew {
+			c.refuses.Store(true)
+			c.servedBy("/a")
+			c.refuses.Store(false)
+		}
+		refused := c.refused("/a", nil)
+		if anew && c.told.Load() == 0 && time.Since(began) < 2*time.Second { // It lasts at least so long.
+			t.Fatal("a refusal began no throttle")
+		}
+		return refused > 100 && c.told.Load() > 0
+	})
 	if refused := c.refused("/b", nil); refused > 0 {
 		t.Errorf("%d requests of another route were refused", refused)
 	}
