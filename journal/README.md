@@ -35,6 +35,12 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [check-three-tests](check-three-tests.md) | A check of three tests that changed |
 | [check-second-bootstrap](check-second-bootstrap.md) | A check of the second bootstrap, the revocations of a restore, and later fixes of copies |
 | [check-second-fixes](check-second-fixes.md) | A check of the fixes that the earlier checks led to |
+| [prompt-renewals](prompt-renewals.md) | Why a majority of whole disks cannot always serve, and how tokens now follow the group at once |
+| [busy-store](busy-store.md) | Who refuses when the store is busy, and why a starved leader kept the lead |
+| [door](door.md) | Three times the best rate can be served, but only by a design that refuses harmless bursts |
+| [lease-apart](lease-apart.md) | Why a lease has a connection of its own, and what that does not cure |
+| [check-settings-and-cursors](check-settings-and-cursors.md) | A check of the fixes of settings, task IDs, schedules and cursors |
+| [check-moving-leads](check-moving-leads.md) | A check of the changes to commits, moves of leads and the store's bounds |
 | [cases-for-v0.10](cases-for-v0.10.md) | Which outside cases are still wrong, and which a rule has outdated |
 | **The whole** | |
 | [short-manual](short-manual.md) | How the manual lost a third of its words while it gained seven features' pages |
@@ -71,6 +77,9 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [contained-modules](contained-modules.md) | One declaration for no outside effects |
 | [rehearsals](rehearsals.md) | Zones and rollouts of v0.7.0 on real machines |
 | [rehearsing-the-target](rehearsing-the-target.md) | Machines of eight cores, a full store, an hour of rollouts, and 600 machines again |
+| [valid-full-size-run](valid-full-size-run.md) | Clients that cannot spoil a run, and where the time goes on 600 machines now |
+| [moving-a-lead](moving-a-lead.md) | What a starved leader costs, and what a move costs |
+| [quieter-rollouts](quieter-rollouts.md) | What a booking waits for on the rig, the binary as a difference, and the dials at a cut |
 | [sick-machines](sick-machines.md) | Steering around a frozen, slow or lossy machine |
 | [giving-way](giving-way.md) | Letting urgent calls go first on a full core |
 | [stalling-hosts](stalling-hosts.md) | Keeping a booking off the hosts that a hypervisor starves |
