@@ -4,7 +4,8 @@ All 368 cases ran once on a crowded host, on the code of just before the last do
 
 | Cases | Result |
 | --- | --- |
-| Thirteen at the limits, `restart-beside-hung-disk-stops-shard`, `second-crash-in-zone-loss-stops-shard`, `stopping-nodes-quit-before-successors-open` | Still wrong, or with no verdict for want of CPU in the case of the slow shard. Each has an expected failure and a row in the README. |
+| Thirteen at the limits, `restart-beside-hung-disk-stops-shard`, `second-crash-in-zone-loss-stops-shard`, `stopping-nodes-quit-before-successors-open` | Wrong in that run. Ten have been fixed since, and each then passed once. The slow shard's is better, but does not pass dependably. The four on copied tables and the stopping nodes' are still wrong. Each of those six has an expected failure and a row in the README. |
+| `automatic-rollback-revives-rotated-key` | Right in that run, and outdated since, because its deploy is now [refused before the cut](secrets-apart.md#refusing-the-deploy). A copy that does as the error says passes. |
 | `put-does-not-stream-behind-proxies` | Right for HAProxy, and still wrong for nginx. |
 | `copies-overload-fleet-without-end` | No verdict on the crowded host. It was right in two runs on cores of its own. |
 | `gob-argument-changes-task-id` | Outdated, since the send is now refused. A copy that accepts the refusal passes. |
