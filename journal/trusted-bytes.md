@@ -13,7 +13,7 @@ v0.9.0 always kept them, and [lost records at a rotation](bugs/put-after-rollbac
 **The rule.** An `Update` that changes something else keeps the stored bytes. A `Put`, or an `Update` that changes nothing, stores the new ones.
 It is refused if the lengths differ, if a later build has another edition of the type, or if the type's `Understands` does not accept them. Bytes that differ only in order are kept, since protobuf moves unknown fields and no new key does that.
 
-**Deploys after a rollback** [stay behind](bugs/settings-deploy-after-rollback-drops-trusted.md) while they have its binary, or its edition of a type that the later build had changed.
+**Deploys after a rollback** [stay behind](bugs/settings-deploy-after-rollback-drops-trusted.md) while they have its binary. To keep other binaries behind [refused their writes for good](bugs/trusted-put-is-refused-for-good-after-rollback.md).
 
 **The cost.** While a version is behind, such a `Put` is also refused where the difference is harmless, as for an earlier format, or for gob if another process gave the type a longer number. `Understands` ends that.
 

@@ -23,7 +23,7 @@ type Understander = table.Understander
 //	var Customers = state.NewTable[Customer]("customers", state.TrustMethods[Address]())
 //
 // From then on, only T's methods can keep what a later version adds to a value that this one changes. An unchanged value is
-// stored anew too, except in a version that drains, comes from a rollback, or follows one with the same T. There an Update of another
+// stored anew too, except in a version that drains, comes from a rollback, or follows one with its binary. There an Update of another
 // field keeps its bytes, and a Put is refused if T has changed or the bytes have another length. Prefer [Understander] for a type that may grow.
 func TrustMethods[T any]() Option {
 	return func(o *table.Options) { o.Trusted = append(o.Trusted, reflect.TypeFor[T]()) }

@@ -72,20 +72,58 @@ func TestATrustedTypeThatALaterBuildHasChangedIsNotStoredAnew(t *testing.T) {
 	})
 }
 
-func TestAFixThatFollowsARollbackKeepsWhatTheLaterBuildAdded(t *testing.T) {
-	type member struct {
-		Visits int
-		Badge  badge
-	}
-	declare := func() *state.Table[member] { return statetest.NewTable[member]("t", state.TrustMethods[badge]()) }
+// afterARebuild returns the table of another binary, which has been deployed after the rollback of a build that stored value.
+func afterARebuild[T any](t *testing.T, value T, trust state.Option) (context.Context, *state.Table[T]) {
+	declare := func() *state.Table[T] { return statetest.NewTable[T]("t", trust) }
 	store, first, later, fix := statetest.NewStore(t), declare(), declare(), declare()
 	store.Deploy(first)
-	asBuild(true, func() { must.Pass(t, later.Put(store.Deploy(later).Context(), "k", member{Badge: badge{5}})) })
+	asBuild(true, func() { must.Pass(t, later.Put(store.Deploy(later).Context(), "k", value)) })
 	store.Deploy(first)
 	store.Settle()
-	ctx := store.Deploy(fix).Context()
-	must.Pass(t, change(ctx, fix, func(m *member) { m.Visits++ }))
-	expectOfNewBuild(ctx, t, fix, member{1, badge{5}})
+	return store.Deploy(fix).Context(), fix
+}
+
+func TestAFixThatFollowsARollbackKeepsWhatTheLaterBuildAdded(t *testing.T) {
+	t.Run("the type had changed", func(t *testing.T) { updateAfterARebuild(t, badge{5}) })
+	t.Run("only its methods had", func(t *testing.T) { updateAfterARebuild(t, permits(5)) })
+}
+
+func updateAfterARebuild[T comparable](t *testing.T, value T) {
+	type member struct {
+		Visits  int
+		Trusted T
+	}
+	ctx, members := afterARebuild(t, member{Trusted: value}, state.TrustMethods[T]())
+	must.Pass(t, change(ctx, members, func(m *member) { m.Visits++ }))
+	asBuild(true, func() {
+		stored, _, wrong := members.Get(ctx, "k")
+		if must.Pass(t, wrong); stored.Trusted != value {
+			wrong = fmt.Errorf("the value is %v", stored.Trusted)
+		}
+		knownbug.Expect(t, "rebuilt-fix-drops-trusted", wrong)
+	})
+}
+
+// A keyedCard seems to have another field in the later build, where its zero is longer.
+type keyedCard struct{ sealedCard }
+
+func (c keyedCard) MarshalBinary() ([]byte, error) {
+	data, err := c.sealedCard.MarshalBinary()
+	if knowsZip && c == (keyedCard{}) {
+		data = append(data, 0)
+	}
+	return data, err
+}
+
+func TestAFixThatFollowsARollbackMovesATrustedValueToANewKey(t *testing.T) {
+	defer func() { cardKeys = []byte{1} }()
+	cardKeys = []byte{1}
+	card := keyedCard{sealedCard{"4111"}}
+	ctx, cards := afterARebuild(t, card, state.TrustMethods[keyedCard]())
+	cardKeys = []byte{2, 1}
+	must.Pass(t, cards.Put(ctx, "k", card))
+	cardKeys = []byte{2}
+	expect(ctx, t, cards, card)
 }
 
 // The same write moves a value that encrypts itself to a new key.

@@ -88,8 +88,8 @@ func TestABuildThatIsDeployedAgainAfterItsRollbackIsStillSuperseded(t *testing.T
 		behind, changed bool
 	}{
 		"the same binary":                 {[]step{grown, back(first), first, first}, true, true},
-		"another with the same edition":   {[]step{grown, back(first), methodsOnly, first}, true, true},
-		"after a further rollback":        {[]step{grown, back(first), methodsOnly, back(first), methodsOnly}, true, true},
+		"another with the same edition":   {[]step{grown, back(first), methodsOnly, first}, false, false},
+		"after a further rollback":        {[]step{grown, back(first), first, back(first), first}, true, true},
 		"the later build":                 {[]step{grown, back(first), first, grown}, false, false},
 		"a new edition":                   {[]step{grown, back(first), {4, 3, false}}, false, false},
 		"after the rollback was undone":   {[]step{grown, back(first), back(grown), {4, 2, false}}, false, false},

@@ -8,16 +8,17 @@ import (
 // A version that a later build has followed does not store a trusted type's unchanged value anew if that build has changed the type.
 
 // behind returns Use.Behind for a version that is being admitted. A rollback falls behind the binary that it replaces.
-// A deploy stays behind if it has the serving binary, or has the serving edition of a type which the later build had changed.
+// A deploy stays behind only if it has the serving binary. Nothing shows which records the later build wrote, so a program
+// that stayed behind for longer could never again store such a value anew.
 func (c *Catalog) behind(t Table, consent Consent) (later map[string]uint64) {
 	r, last := c.lastCut(t.Name)
 	if r == nil {
 		return nil
 	}
-	for name, own := range t.Trusted {
+	for name := range t.Trusted {
 		served := cmp.Or(last.Trusted[name], last.Editions[name])
 		switch edition, wasBehind := r.Uses[t.Name].Behind[name]; {
-		case wasBehind && (consent.Rollback || t.sameBuild(last) || own == served && own != edition):
+		case wasBehind && (consent.Rollback || t.sameBuild(last)):
 			put(&later, name, edition)
 		case consent.Rollback && served != 0 && !t.sameBuild(last):
 			put(&later, name, served)
