@@ -22,6 +22,7 @@ var reshaped = map[string]struct{ binary, before, after string }{
 	"only the settings changed":       {"b2", "m.key = 'owner'\nm.mode = 6", "m.key = 'guest'\nm.mode = 4\nm.'" + answers500 + "' = true"},
 	"a flag lies beside the key":      {"b2", "m.link = {key = 'leaked'}", "m.link = {key = 'new', '" + answers500 + "' = true}"},
 	"a flag comes with a list":        {"b2", "m.key = ['leaked']", "m.key = ['new']\nm.'" + answers500 + "' = true"},
+	"a flag takes the key's place":    {"b2", "m.link = {key = 'leaked'}", "m.link = {'" + answers500 + "' = true}"},
 	"it removes a setting":            {brokenBinary, "m.key = 'leaked'\nm.mode = 1\nm.banner = 1", "m.key = 'new'\nm.mode = 2"},
 	"it removes another text":         {brokenBinary, "m.key = 'leaked'\nm.banner = 'hello'", "m.key = 'new'"},
 	"it removes the key's setting":    {brokenBinary, "m.formerly = 'leaked'", ""},

@@ -7,6 +7,7 @@ import (
 
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 // releasesOf returns two judged deploys, whose binaries have some settings in common.
@@ -61,4 +62,16 @@ func TestAKeyStaysRotatedWhenAnotherTextIsTheFault(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The deploy should be refused or rolled back.
+func TestABadBinaryDoesNotServeOnWithATextThatOnlyItAccepts(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c, wrong := deployOver(t, brokenBinary, "m.mode = 'first'", "m.mode = '"+needsBroken+"'")
+		c.equal(wrong != nil, true)
+		if c.noticeText("bad_release_serves") == "" {
+			wrong = nil
+		}
+		knownbug.Expect(t, "rollback-keeps-text-that-earlier-binary-rejects", wrong)
+	})
 }

@@ -40,12 +40,41 @@ func OnlyReplacesTexts(later, earlier *control.Release) bool {
 	return len(differing(withTextsOf(later, earlier).Config, later.Config, listedBy(later, earlier))) == 0
 }
 
-// OnlyWithdrawsTexts is OnlyReplacesTexts, but also allows any change to a setting that loses a text, such as a list of keys.
+// OnlyWithdrawsTexts is OnlyReplacesTexts, but also allows a setting that loses a text, such as a list of keys, to lose and gain whole entries.
 func OnlyWithdrawsTexts(later, earlier *control.Release) bool {
-	replaced := withTextsOf(later, earlier)
-	lost := Withdrawn(later, replaced)
-	isOther := func(name string) bool { return !slices.Contains(lost, name) }
-	return !slices.ContainsFunc(differing(replaced.Config, later.Config, listedBy(later, earlier)), isOther)
+	replaced, listed := withTextsOf(later, earlier), listedBy(later, earlier)
+	lost, root := Withdrawn(later, replaced), knownTo(earlier)
+	then, now := flatten(replaced.Config, listed...), flatten(later.Config, listed...)
+	return !slices.ContainsFunc(differing(replaced.Config, later.Config, listed), func(name string) bool {
+		a, _ := then[name].(given)
+		b, _ := now[name].(given)
+		k := root.setting(name)
+		return !slices.Contains(lost, name) || k.changesValue(a.value, b.value) || k.changesValue(b.value, a.value)
+	})
+}
+
+// changesValue reports whether b has changed or removed something in a that is no text, other than with the whole entry of a text.
+func (k known) changesValue(a, b any) bool {
+	switch a := a.(type) {
+	case []any:
+		items, _ := b.([]any)
+		return slices.ContainsFunc(a, func(item any) bool {
+			alike := slices.DeleteFunc(slices.Clone(items), func(other any) bool { return !k.keepsTexts(item, other) || !k.keepsTexts(other, item) })
+			remains := len(alike) > 0 || k.keepsTexts(item, nil)
+			return remains && !slices.ContainsFunc(alike, func(other any) bool { return !k.changesValue(item, other) })
+		})
+	case map[string]any:
+		table, _ := b.(map[string]any)
+		for key, inner := range a {
+			if other, has := table[spelling(table, key, k)]; (has || !k.isMap()) && k.child(key).changesValue(inner, other) {
+				return true
+			}
+		}
+		return false
+	case string:
+		return a != "" && !mayBeSecret(a) && a != b
+	}
+	return a != nil && !reflect.DeepEqual(a, b)
 }
 
 // withTextsOf returns the earlier release, with the later one's text in place of each that has been replaced. Nobody has deployed that.

@@ -44,6 +44,15 @@ func TestAChangeOfTextsAloneIsToldFromAnyOther(t *testing.T) {
 		{"m.key = 'a'\nm.port = '1s'", "m.key = 'b'\nm.port = '2s'", false, false},
 		{"m.db = {host = 'a', port = 1}", "m.db = {host = 'b', port = 2}", false, false},
 		{"m.list = ['a']", "m.list = ['b']\nm.port = 1", false, false},
+		{"m.map = {paid = 9, trial = 1}", "m.map = {paid = 9, other = 2}", false, true},
+		{"m.map = {paid = 9, trial = 1}", "m.map = {paid = 0}", false, false},
+		{"m.map = {paid = '9s', trial = '1s'}", "m.map = {paid = '1s'}", false, false},
+		{"m.map = {paid = [1], trial = [1]}", "m.map = {paid = [1, 2]}", false, false},
+		{"m.peers = [{host = 'a', old = 1}, {host = 'b', old = 2}]", "m.peers = [{host = 'b', old = 2}]", false, true},
+		{"m.peers = [{host = 'a', old = 1}, {host = 'b', old = 2}]", "m.peers = [{host = 'b', old = 1}]", false, false},
+		{"m.db = {host = 'a', port = 1}", "m.db = {port = 1}", false, true},
+		{"m.db = {host = 'a', port = 1}", "m.db = {}", false, false},
+		{"m.db = {host = 'a'}", "m.db = {port = 1}", false, false},
 	} {
 		later, earlier := releaseWith(c.later, "m.new"), releaseWith(c.earlier, "m.old")
 		if replaces, withdraws := OnlyReplacesTexts(later, earlier), OnlyWithdrawsTexts(later, earlier); replaces != c.replaces || withdraws != c.withdraws {
