@@ -124,16 +124,30 @@ func TestNoRollbackToTheSameBinaryRevivesARotatedSecretUnasked(t *testing.T) {
 
 func TestNoRollbackRevivesARotatedSecretWhoseSettingWasRenamed(t *testing.T) {
 	simulate(t, func(t *testing.T) {
+		const refusal = "m.formerly may be a key that you have revoked"
 		c, before := startCluster(t, 1, 3, shortLease), judged("m.formerly = 'leaked'")
 		before.Release.Program.Settings = []string{"m.formerly", "m.mode"}
 		c.deploy("b1", before)
 		c.setKey("leaked")
-		renamed := apart("")
-		renamed.JudgeFor = -1
-		c.deploy("b2", renamed)
+		rehearse := func() error {
+			_, err := c.Rollback(t.Context(), admin.Deploy{To: 1, DryRun: true}, nil)
+			return err
+		}
+
+		// While the secret has both names, the rotation alone decides.
+		both := judged(apartLine + "m.formerly = '${secret:key}'\nm.key = '${secret:key}'")
+		both.Release.Program.Settings = []string{"m.formerly", "m.key", "m.mode"}
+		c.deploy("b2", both)
+		c.ok(rehearse())
 		c.setKey("rotated")
-		_, err := c.Rollback(t.Context(), admin.Deploy{}, nil)
-		c.mentions(err, "m.formerly may be a key that you have revoked")
+		c.mentions(rehearse(), refusal)
+
+		// The refusal outlasts the former name.
+		c.deploy("b3", apart(""))
+		_, err := c.Rollback(t.Context(), admin.Deploy{To: 1}, nil)
+		c.mentions(err, refusal)
+		back := must(c.Rollback(t.Context(), admin.Deploy{To: 1, WithSettings: true}, nil))(t)
+		c.equal(string(c.runs(back.Version).Config), "m.formerly = 'leaked'")
 	})
 }
 
