@@ -1,7 +1,9 @@
 package task
 
 import (
+	"errors"
 	"fmt"
+	"reflect"
 	"testing"
 	"time"
 
@@ -33,4 +35,24 @@ func TestAScheduleThatAnEarlierReleasesBuildLackedSendsNoTimeFromItsAbsence(t *t
 		}
 		knownbug.Expect(f, "schedule-returns-after-undescribed-build", wrong)
 	})
+}
+
+// A build of v0.9.0 has no period, so the next one has none to follow.
+func TestAnEarlierReleasesScheduleSendsOrReportsTheTimeThatItHadMissed(t *testing.T) {
+	for _, changed := range []bool{false, true} {
+		withFleet(t, func(f *fleet) {
+			f.kind.Schedule = must.Have(ParseSchedule("*/10 * * * *", "UTC"))(f)
+			f.serve(1, time.Minute, "")
+			time.Sleep(10 * time.Minute)
+			f.kind.Schedule, f.kind.Argument = nil, reflect.TypeFor[time.Time]()
+			if changed {
+				f.cutNow(2, "30 * * * *", schema.Period{MayBeOlder: true})
+			}
+			var wrong error
+			if starts, skips := f.serveUnchecked(2, time.Minute); len(starts)+len(skips) == 0 {
+				wrong = errors.New("00:10 was neither sent nor reported")
+			}
+			knownbug.Expect(f, "last-releases-schedule-loses-missed-time", wrong)
+		})
+	}
 }
