@@ -38,7 +38,10 @@ type form struct {
 }
 
 // parseRecord returns the forms of a record, the last writer's first. Only an earlier release stored more than one.
-func parseRecord(record []byte) ([]form, error) {
+// It is small enough to be inlined, so a single form stays on its caller's stack.
+func parseRecord(record []byte) ([]form, error) { return parseRecordInto(new([1]form), record) }
+
+func parseRecordInto(room *[1]form, record []byte) ([]form, error) {
 	if len(record) == 0 {
 		return nil, errCorrupt
 	}
@@ -49,11 +52,11 @@ func parseRecord(record []byte) ([]form, error) {
 		return parsePacked(record)
 	case recordFormat:
 		in := field.Read(record[1:])
-		f := form{number: in.Uint(), erased: in.Uint(), data: in.Rest()}
-		if len(f.data) == 0 {
+		room[0] = form{number: in.Uint(), erased: in.Uint(), data: in.Rest()}
+		if len(room[0].data) == 0 {
 			return nil, errCorrupt
 		}
-		return []form{f}, nil
+		return room[:], nil
 	}
 	return nil, fmt.Errorf("the record is in format %d, which this build of Placewell does not read", record[0])
 }
