@@ -68,7 +68,7 @@ func TestShardsThatAreCutApartOrderTheirCommits(t *testing.T) {
 		s.start()
 	}
 	a.awaitShipped()
-	must.Pass(t, a.restoreInto(t.Context(), c, restore.Store{At: at, Replace: true, History: archive.Choice{AnyOrder: true}}))
+	must.Pass(t, a.tryRestore(t.Context(), c, restore.Store{At: at, Replace: true, History: archive.Choice{AnyOrder: true}}))
 	wantValues(t, c.store(), "", earlier)
 	wantValues(t, c.store(), "v", later)
 }

@@ -7,9 +7,12 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/placewelltest"
 	"github.com/placewell/placewell/state"
 )
@@ -125,8 +128,19 @@ func TestUpdatesAndBlindWritesSideBySideCommit(t *testing.T) {
 		wantError(t, state.Atomically(p.Context(), sideBySide(leg, inNear(leg), inFar(leg))), nil)
 		wantBalances(p.Context(), t, map[string]int{"a": 6})
 		wantLostChange(t, "the Put may hold an Update's result", state.Atomically(p.Context(), inTurn(sideBySide(addToA, inFar(addToA), inNear(deleteA)), putA)))
-		// A call that waits kv.WoundAfter for a record's first write takes it to have met a lock. So that write arrives beforehand.
-		wantError(t, state.Atomically(p.Context(), inTurn(putA, state.Flush, sideBySide(putA, inFar(putA), inNear(deleteA)), sideBySide(inFar(addToA)), getA, putA)), nil)
+		blind := inTurn(sideBySide(putA, inFar(putA), inNear(deleteA)), sideBySide(inFar(addToA)), getA, putA)
+		// A call that waits kv.WoundAfter for a record's first write takes it to have met a lock, which is a known issue.
+		// Only that abort, after so long, earns another try.
+		must.Eventually(t, "calls that overtake a first write commit", func() bool {
+			began := time.Now()
+			err := state.Atomically(p.Context(), blind)
+			if err != nil && (time.Since(began) < kv.WoundAfter || !strings.Contains(err.Error(), "a write had to wait for a lock")) {
+				t.Fatal(err)
+			}
+			return err == nil
+		})
+		wantBalances(p.Context(), t, map[string]int{"a": 100})
+		wantError(t, state.Atomically(p.Context(), inTurn(putA, state.Flush, blind)), nil)
 		wantBalances(p.Context(), t, map[string]int{"a": 100})
 	})
 }
