@@ -25,7 +25,7 @@ The refusal is an ordinary one with a fixed text, so a build of v0.9.0 reads it 
 | --- | --- |
 | Any refusal is taken for a lost leader | `ErrBusy` is not. The other refusals do say that this server cannot serve |
 | A shard holds 65,536 writes of any size | The last quarter is for those that finish work, and large ones have about 96 MiB. Pacing keeps the queue far shorter |
-| Unlimited operations wait behind a client's 512 | They still do, but new keys are refused once they have waited a second for half a second. Large values have 8 MiB |
+| Unlimited operations wait behind a client's 512 | They still do, but new keys are refused once they have waited a second for half a second. Large values have 8 MiB. They wait [while their line moves](bugs/burst-of-large-puts-is-refused.md), and [stop no higher priority](bugs/large-answers-refuse-critical-route.md) |
 | Expired jobs have their rows fetched | They are dropped first |
 | `Committed` polls every millisecond, and a blocked operation is resent without a pause | Both had been fixed. The poll backs off to 100 ms, and a blocked operation waits 100 ms in its shard |
 | The ledger's loops have no jitter | Each try is a whole operation, which itself waits up to 10 s. Unchanged |

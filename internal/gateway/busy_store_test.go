@@ -41,3 +41,24 @@ func TestARequestThatHasRunIsNotRefusedByABusyStore(t *testing.T) {
 		r.expect(r.post("/only", "", keyHeader, "k"), http.StatusGatewayTimeout, "unknown", SaturatedHeader, "")
 	})
 }
+
+func TestAnAnswerIsStoredWithThePriorityOfItsRoute(t *testing.T) {
+	for want := kv.Sheddable; want <= kv.Critical; want++ {
+		bubble.Test(t, func(t *testing.T) {
+			var r *rig
+			r = newRigWithCallers(t, func(http.ResponseWriter, *http.Request) {
+				r.store.swap = func(ctx context.Context, _ kv.Write) (kv.Record, bool, error) {
+					if got := kv.PriorityOf(ctx); got != want {
+						t.Errorf("the answer of a route of priority %d was stored with priority %d", want, got)
+					}
+					return kv.Record{}, false, kv.ErrInvalid
+				}
+			}, rigCallerHeader, func(r *rig) {
+				for i := range r.program.Routes {
+					r.program.Routes[i].Priority = int(want)
+				}
+			})
+			r.expect(r.post("/only", "", keyHeader, "k"), http.StatusGatewayTimeout, "unknown")
+		})
+	}
+}

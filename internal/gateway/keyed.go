@@ -132,6 +132,7 @@ func (q *request) tryKeyed() (answered bool) {
 			err = id.decide(err)
 		} else {
 			stored := q.toStore(err)
+			found.attempt.Priority = q.match.entry.Priority
 			err = cmp.Or(err, book.Settle(found.attempt, q.version.number, stored, id.links(stored)...))
 		}
 	}

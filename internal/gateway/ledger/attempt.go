@@ -33,6 +33,8 @@ type Attempt struct {
 	answerPosted bool
 	// Process must be set before Commit.
 	Process Caller
+	// Priority is that of the route, and is set before Settle.
+	Priority int
 	// verdict ends a claim; reached says whether any other goal was.
 	verdict Verdict
 	reached bool

@@ -227,6 +227,15 @@ func (l *Ledger) endBehind(wait time.Duration, write func(limit time.Duration)) 
 type writeContext struct {
 	lifetime.Timeout
 	toParent lifetime.Link
+	priority kv.Priority
+}
+
+// Value implements context.Context.
+func (c *writeContext) Value(key any) any {
+	if key == (kv.PriorityKey{}) {
+		return c.priority.Value()
+	}
+	return c.Timeout.Value(key)
 }
 
 var writeContexts = sync.Pool{New: func() any { return new(writeContext) }}
@@ -257,6 +266,7 @@ func newBackoff() sleep.Backoff {
 func (l *Ledger) writeUntilDecided(parent context.Context, a *Attempt, limit time.Duration) error {
 	ctx := l.newWriteContext(parent, limit)
 	defer ctx.finish()
+	ctx.priority = kv.Priority(a.Priority)
 	backoff := newBackoff()
 	deadline, _ := ctx.Deadline()
 	for {

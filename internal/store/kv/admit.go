@@ -119,7 +119,7 @@ func (c *Client) Reserve(slot int, p Priority, limit time.Duration) (wait time.D
 		return 0, true
 	}
 	l, now := r.links[r.shardOf(slot)], time.Now()
-	if l.crowding.lasts(now) {
+	if l.crowding[p.index()].lasts(now) {
 		return min(limit, proofTime), false
 	}
 	q := l.writeDelay.queue(now)

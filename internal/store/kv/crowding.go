@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/base/sleep"
 )
 
 // A client has a bounded window at each shard, and a shard has a bounded queue. An operation that finds either full waits in its
@@ -57,6 +58,13 @@ func (c *crowding) lasts(now time.Time) bool {
 	return last != nil && now.Sub(*last) <= proofTime && last.Sub(*c.since.Load()) >= proofTime
 }
 
+// noteCrowding stops new work up to priority p.
+func (l *link) noteCrowding(p Priority) {
+	for i := range p.index() + 1 {
+		l.crowding[i].note()
+	}
+}
+
 // enter waits for a place among the operations under way, and for room for the bytes of a large value.
 func (l *link) enter(a *attempts, bytes int64) (err error) {
 	hasRoom := bytes == 0 || l.room.TryAcquire(bytes)
@@ -67,10 +75,10 @@ func (l *link) enter(a *attempts, bytes int64) (err error) {
 		default:
 		}
 	}
-	began := time.Now()
 	if !hasRoom {
 		err = l.awaitRoom(a, bytes)
 	}
+	began := time.Now()
 	if err == nil {
 		var taken bool
 		if taken, err = a.wait(l.places, RetryTimeout, errCrowded); err != nil && taken {
@@ -80,22 +88,40 @@ func (l *link) enter(a *attempts, bytes int64) (err error) {
 		}
 	}
 	if err == nil && time.Since(began) >= crowdedAfter {
-		l.crowding.note()
+		l.noteCrowding(Critical) // Every operation needs a place.
 	}
 	if err != nil {
-		return l.refuse(err, l.crowding.lasts(time.Now()))
+		return l.refuse(err, l.crowding[Background.index()].lasts(time.Now()))
 	}
 	return nil
 }
 
+// awaitRoom waits in the line of large values. The time until that last moved does not count toward RetryTimeout.
+// A long wait stops no work of a higher priority than the waiter's, which may need no room at all.
 func (l *link) awaitRoom(a *attempts, bytes int64) error {
-	ctx, cancel := context.WithDeadline(a.ctx, a.startClock())
+	began, deadline := time.Now(), a.startClock()
+	due := func() time.Time {
+		if moved := l.roomMoved.Load(); moved != nil && moved.After(began) {
+			return deadline.Add(moved.Sub(began))
+		}
+		return deadline
+	}
+	ctx, cancel := context.WithCancel(a.ctx)
 	defer cancel()
 	defer context.AfterFunc(a.closed, cancel)()
-	if l.room.Acquire(ctx, bytes) == nil {
-		return nil
+	go func() {
+		for left := time.Until(deadline); left > 0 && sleep.For(ctx, left); {
+			left = time.Until(due())
+		}
+		cancel()
+	}()
+	if l.room.Acquire(ctx, bytes) != nil {
+		return a.ended(errCrowded) // The first deadline has passed too, unless a context has ended.
 	}
-	return a.ended(errCrowded)
+	if a.deadline = due(); time.Since(began) >= crowdedAfter {
+		l.noteCrowding(PriorityOf(a.ctx))
+	}
+	return nil
 }
 
 func (l *link) leave(bytes int64) {

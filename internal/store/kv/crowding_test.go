@@ -114,3 +114,71 @@ func TestLargeWritesWaitInTheirClientAndHoldUpNoSmallOne(t *testing.T) {
 		all.Wait()
 	})
 }
+
+// putLarge makes n of the largest writes at once, and returns their errors.
+func putLarge(ctx context.Context, client *Client, n int) error {
+	var all sync.WaitGroup
+	value, errs := make([]byte, MaxValue), make([]error, n)
+	for i := range n {
+		all.Go(func() { _, _, errs[i] = client.Swap(ctx, Write{Key: crowdedKey, Always: true, Value: value}) })
+	}
+	all.Wait()
+	return errors.Join(errs...)
+}
+
+const largestUnderWay = maxBytesUnderWay / MaxValue
+
+func TestALargeWriteWaitsForAsLongAsItsLineMoves(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const rounds = 5
+		var sends atomic.Int64
+		client, _ := clientOf(t, func(*Request) error {
+			if sends.Add(1) == rounds*largestUnderWay { // The last in line still has time for another try.
+				return ErrBusy
+			}
+			time.Sleep(RetryTimeout / 3)
+			return nil
+		})
+		must.Pass(t, putLarge(t.Context(), client, rounds*largestUnderWay))
+	})
+}
+
+func TestLargeWritesGiveUpTogetherIfTheirLineStands(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		client, _ := clientOf(t, func(*Request) error { return ErrBusy })
+		client.routes.Load().links[0].setServers([]string{"gone:1"}, 2)
+		began := time.Now()
+		err := putLarge(t.Context(), client, 3*largestUnderWay)
+		if took := time.Since(began); !errors.Is(err, outcome.ErrRefused) || took > RetryTimeout+time.Second {
+			t.Errorf("the writes took %v, and ended with %v", took, err)
+		}
+	})
+}
+
+func TestAWaitForRoomRefusesNoHigherPriority(t *testing.T) {
+	for waiting := Sheddable; waiting <= Critical; waiting++ {
+		bubble.Test(t, func(t *testing.T) {
+			const writes = 12
+			client, _ := clientOf(t, func(*Request) error { time.Sleep(proofTime / 5); return nil })
+			// There is room for one write at a time, and only after a long wait.
+			room := client.routes.Load().links[0].room
+			must.Pass(t, room.Acquire(t.Context(), maxBytesUnderWay))
+			time.AfterFunc(2*crowdedAfter, func() { room.Release(largeValue) })
+			ctx := context.WithValue(t.Context(), PriorityKey{}, waiting)
+			var all sync.WaitGroup
+			for range writes {
+				all.Go(func() {
+					if _, _, err := client.Swap(ctx, Write{Key: crowdedKey, Always: true, Value: make([]byte, largeValue)}); err != nil {
+						t.Error(err)
+					}
+				})
+			}
+			all.Wait()
+			for p := Sheddable; p <= Critical; p++ {
+				if err := Admit(t.Context(), client, p, crowdedKey); errors.Is(err, ErrBusy) != (p <= waiting) {
+					t.Errorf("while writes of priority %d waited, work of priority %d met %v", waiting, p, err)
+				}
+			}
+		})
+	}
+}

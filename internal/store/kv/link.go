@@ -37,9 +37,10 @@ type link struct {
 	removed     atomic.Bool          // its shard has left the store
 	writes      writeWindow
 	relays      listener
-	places      chan struct{}       // holds a value for each more operation that may be sent
-	room        *semaphore.Weighted // for the bytes of large values
-	crowding    crowding
+	places      chan struct{}             // holds a value for each more operation that may be sent
+	room        *semaphore.Weighted       // for the bytes of large values
+	roomMoved   atomic.Pointer[time.Time] // when an operation with such a value last had its verdict
+	crowding    [Critical - Background + 1]crowding
 	history     history
 	witness     witness
 

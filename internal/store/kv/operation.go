@@ -132,7 +132,7 @@ func (o *operation) try() (_ Answer, decided bool, _ error) {
 	l.noteOutcome(o.ctx, p, err)
 	switch {
 	case saysBusy(err):
-		l.crowding.note()
+		l.noteCrowding(Critical)
 		if err = o.pauseWhileBusy(); err != nil && o.Try == 0 {
 			return Answer{}, false, l.refuse(err, true)
 		}
@@ -153,6 +153,10 @@ func (o *operation) try() (_ Answer, decided bool, _ error) {
 		o.leaveShard()
 		_, err := o.wait(nil, o.pauseWhileBlocked(), ErrBlocked)
 		return Answer{}, false, refuseIf(err)
+	}
+	if o.bytes > 0 {
+		now := time.Now()
+		l.roomMoved.Store(&now)
 	}
 	return answer, true, answer.Status.Err()
 }
