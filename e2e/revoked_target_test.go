@@ -22,11 +22,11 @@ func (c cluster) backUpAll() (target string) {
 	return target
 }
 
-// awaitRevocations returns once the target has so many.
-func (c cluster) awaitRevocations(target string, count int) {
+// awaitRevocations returns once the target has so many, as has a server of its store.
+func (c cluster) awaitRevocations(target string, server *local.Member, count int) {
 	must.Eventually(c.t, "the target has the revocations", func() bool {
 		var list pki.Revocations
-		saved, _ := os.ReadFile(filepath.Join(c.Shards[0][0].Dir, "revoked.json")) // It is absent at first.
+		saved, _ := os.ReadFile(filepath.Join(server.Dir, "revoked.json")) // It is absent at first.
 		if json.Unmarshal(saved, &list) != nil || len(list.Proofs) != count {
 			return false
 		}
@@ -50,7 +50,7 @@ func TestARestoreOfEverythingRefusesAnOperatorWhoWasRevokedSinceTheBackup(t *tes
 	c := startEmpty(t, local.Options{})
 	target, kept := c.backUpAll(), c.newCredential("viewer", "kept")
 	lost := c.revokedFile("admin", "certificate")
-	c.awaitRevocations(target, 1)
+	c.awaitRevocations(target, c.Shards[0][0], 1)
 	c.loseEverything()
 
 	contains(t, c.fails("restore", "managers", "managers.zip", "--forget-shards", "--credential", lost, "--signing-key", filepath.Join(c.Dir, "manager.json")),
@@ -65,7 +65,7 @@ func TestARestoreOfEverythingRefusesATokenThatWasRevokedSinceTheBackup(t *testin
 	c := startEmpty(t, local.Options{})
 	target := c.backUpAll()
 	token := c.revokedFile("store", "token")
-	c.awaitRevocations(target, 1)
+	c.awaitRevocations(target, c.Shards[0][0], 1)
 	c.loseEverything()
 	c.ok("restore", "managers", "managers.zip", "--forget-shards")
 	joiner := c.add(c.NewMember("store", "joiner"), "--credential", token)
@@ -77,8 +77,8 @@ func TestARestoreOfEverythingRefusesATokenThatWasRevokedSinceTheBackup(t *testin
 	})
 }
 
-// The machine's name is revoked too. A machine that joins under it must be served, whenever the managers learn of that.
-func TestAMovedTargetRevokesOperatorsAndNoNewMachine(t *testing.T) {
+// A machine that joins while the managers lack its name's revocation cannot be told from the one that was revoked.
+func TestALaterRestoreRevokesOperatorsAndNoNewMachine(t *testing.T) {
 	t.Parallel()
 	c := startEmpty(t, local.Options{Lease: shortLease})
 	machine := c.Machines[0]
@@ -87,8 +87,7 @@ func TestAMovedTargetRevokesOperatorsAndNoNewMachine(t *testing.T) {
 	target := c.backUpAll()
 	lost := c.revokedFile("admin", "certificate")
 	c.ok("revoke", "node", machine.Name)
-	c.awaitRevocations(target, 2)
-	must.Eventually(t, "the backup is whole", func() bool { return !c.status().Store.Backup.Copying })
+	c.awaitRevocations(target, c.Shards[0][0], 2)
 	c.loseEverything()
 
 	must.Pass(t, os.Rename(target, target+"-moved"))
@@ -96,16 +95,39 @@ func TestAMovedTargetRevokesOperatorsAndNoNewMachine(t *testing.T) {
 	contains(t, c.ok("restore", "managers", "managers.zip"), "cannot read the later revocations")
 	c.wipe(machine)
 	must.Eventually(t, "the new machine is up", isUp)
-	c.ok("restore", "store", target+"-moved", "--accept-data-loss")
-	contains(t, c.fails("history", "--credential", lost), "has been revoked")
-
-	// The next restore reads the first list again.
-	must.Pass(t, os.Rename(target+"-moved", target))
 	c.ok("backup", "managers", "later.zip")
+
+	must.Pass(t, os.Rename(target+"-moved", target))
 	c.wipe(c.Managers...)
-	if said := c.ok("restore", "managers", "later.zip"); strings.Contains(said, "cannot read") {
-		t.Error(said)
-	}
+	said := c.ok("restore", "managers", "later.zip")
 	must.Eventually(t, "the machine is up again", isUp)
+	contains(t, said, "placewell revoke node "+machine.Name)
+	c.awaitServed(c.newCredential("viewer", "kept"))
 	contains(t, c.fails("history", "--credential", lost), "has been revoked")
+}
+
+func TestARehearsalsTargetRevokesNobodyInARestoredCluster(t *testing.T) {
+	t.Parallel()
+	c := startEmpty(t, local.Options{})
+	viewer := c.newCredential("viewer", "real")
+	c.ok("backup", "managers", "managers.zip")
+
+	manager, token, target := c.NewMember("manager", "rehearsal"), filepath.Join(t.TempDir(), "store.json"), t.TempDir()
+	rehearsal := c.beside(manager)
+	rehearsal.ok("restore", "managers", "managers.zip", "--forget-shards")
+	c.ok("credential", "store", token, "--credential", filepath.Join(c.Dir, "manager.json"), "--managers", manager.Address)
+	server := c.add(c.NewMember("store", "rehearsed"), "--credential", token)
+	rehearsal.ok("shard", "add", server.Address)
+	rehearsal.ok("backup", "start", target)
+	rehearsal.ok("revoke", viewer)
+	c.awaitRevocations(target, server, 1)
+	server.Kill()
+	manager.Kill()
+
+	c.loseEverything()
+	c.wipe(c.Shards[0]...)
+	c.ok("restore", "managers", "managers.zip")
+	c.awaitServed(viewer)
+	c.fails("restore", "store", target)
+	c.ok("history", "--credential", viewer)
 }

@@ -63,9 +63,6 @@ func (o operator) restoreArchive(ctx context.Context, flags *pastFlags, order re
 	order.KeySpace, order.Dialer, order.Managers = ledger.Space, o.Dialer, o.Client
 	order.Say = func(step string) { fmt.Fprintln(o.out, step) }
 	return o.restoreStore(ctx, func(store *manage.Client) error {
-		if err := o.recallRevocations(ctx, order.From); err != nil {
-			return err
-		}
 		flags.askManagers(o)
 		order.Client, order.History = store, flags.history
 		return order.Run(ctx)

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/records"
@@ -16,13 +18,15 @@ import (
 
 // The target of a continuous backup has the revocations that are later than the managers' backup.
 // A target that cannot be read holds up no restore, since the operator can revoke again.
+//
+// Only what is revoked for good is taken from it. The name of a machine or a server is not: if earlier managers lacked
+// its revocation, a rightful member may have joined with the same name and generation as the one that was revoked.
 
 // restoredRevocations returns the change by which the managers have the target's revocations before anybody can join them.
 func (o operator) restoredRevocations(ctx context.Context, backup admin.BackedUpBuild) ([]records.Write, error) {
 	logged, err1 := admin.RevokedKey.Get(backup)
-	recalled, err2 := admin.RecalledKey.Get(backup)
-	target, store, err3 := storekeeper.LoggedTarget(backup, o.SigningKey)
-	if err := errors.Join(err1, err2, err3); err != nil {
+	target, store, err2 := storekeeper.LoggedTarget(backup, o.SigningKey)
+	if err := errors.Join(err1, err2); err != nil {
 		return nil, err
 	}
 	if target.Location == "" {
@@ -34,12 +38,18 @@ func (o operator) restoredRevocations(ctx context.Context, backup admin.BackedUp
 		fmt.Fprintf(o.out, "cannot read the later revocations from the continuous backup: %v\n%s\n", err, forgottenRevocations)
 	}
 	revoked := o.SigningKey.Own(logged)
-	passedOver := func(s pki.Subject, count uint64) bool { return s.IsMember() && count <= recalled.Count(s) }
+	later := new(pki.Revocations)
 	for _, list := range lists {
-		revoked = revoked.Merge(o.SigningKey.Proven(list).Without(passedOver))
+		later = later.Merge(o.SigningKey.Proven(list))
 	}
+	revoked = revoked.Merge(later.Without(pki.Subject.IsMember))
 	if err := revoked.Check(o.Dialer.Credential.Identity()); err != nil {
 		return nil, fmt.Errorf("%w; make another with `placewell credential admin`, and restore with that", err)
+	}
+	for _, s := range slices.Sorted(maps.Keys(later.Counts)) {
+		if later.Count(s) > revoked.Count(s) {
+			fmt.Fprintf(o.out, "%s was revoked, and the managers' backup lacks that; unless another has taken its name since, run `placewell revoke %[1]s` before one does\n", s)
+		}
 	}
 	if lists == nil {
 		return nil, nil
@@ -59,16 +69,4 @@ func revocationsAt(ctx context.Context, target manage.BackupTarget, owner archiv
 		return nil, err
 	}
 	return opened.Revocations(ctx)
-}
-
-// recallRevocations is for managers whose restore did not know of the target, or could not reach it.
-func (o operator) recallRevocations(ctx context.Context, from *archive.Archive) error {
-	lists, err := from.Revocations(ctx)
-	if err != nil {
-		fmt.Fprintf(o.out, "cannot read the target's revocations, so repeat any that the managers have lost: %v\n", err)
-	}
-	if lists == nil {
-		return nil
-	}
-	return o.RecallRevocations(ctx, lists)
 }

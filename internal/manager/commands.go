@@ -45,7 +45,6 @@ func (m *manager) commands() *rpc.Mux {
 	command(m, mux, admin.OpRemove, (*leaderState).remove)
 	command(m, mux, admin.OpRemoveUnlisted, (*leaderState).removeUnlisted)
 	command(m, mux, admin.OpRevoke, (*leaderState).revoke)
-	command(m, mux, admin.OpRecallRevocations, (*leaderState).recallRevocations)
 	command(m, mux, admin.OpStatus, (*leaderState).status)
 	command(m, mux, admin.OpDashboard, (*leaderState).dashboard)
 	command(m, mux, admin.OpTables, (*leaderState).tables)

@@ -4,15 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/fanout"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/enrol"
-	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/records"
-	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/manage"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
@@ -25,9 +22,6 @@ import (
 
 // nodesTellWithin is how long the nodes that are running take to find a leader.
 const nodesTellWithin = 3 * time.Second
-
-// untoldKey is set if the last restore found no store to inform it.
-const untoldKey = records.Key[bool]("revocations-untold")
 
 var errUninformed = errors.New("the managers were restored, and the store has yet to tell them what was revoked since their backup; " +
 	"until then they accept only the credential that restored them")
@@ -78,7 +72,7 @@ func (v *revoker) getInformed() {
 			continue
 		}
 		if err = v.log(); err == nil {
-			err = v.commit(records.Restorer.Delete(), untoldKey.Set(!slices.ContainsFunc(topology.Shards, kv.Inspection.Answered)))
+			err = v.commit(records.Restorer.Delete())
 		}
 		if err == nil {
 			v.restorer.Store(new(string))
@@ -128,28 +122,4 @@ func (v *revoker) collect(servers []string) (told, blank int) {
 		}
 	}
 	return told, blank
-}
-
-// recallRevocations answers admin.OpRecallRevocations. Managers that have lost none take none, since the target may be a rehearsal's.
-// Members' names are left out. One that has joined since the restore has the same generation as its revoked namesake.
-func (r *leaderState) recallRevocations(_ context.Context, lists []*pki.Revocations) (none struct{}, _ error) {
-	uninformed := r.uninformed()
-	if untold, err := untoldKey.Get(r.group.State()); err != nil || !uninformed && !untold {
-		return none, err
-	}
-	r.revoker.logging.Lock()
-	recalled, err := admin.RecalledKey.Get(r.group.State())
-	if err == nil {
-		recalled = r.Authority.Proven(recalled)
-		for _, list := range lists {
-			recalled = recalled.Merge(r.Authority.Proven(list))
-		}
-		err = r.commit(admin.RecalledKey.Set(recalled))
-	}
-	r.revoker.logging.Unlock()
-	if err != nil {
-		return none, err
-	}
-	r.Credential.Revoke(recalled.Without(func(s pki.Subject, _ uint64) bool { return s.IsMember() }))
-	return none, r.revoker.log()
 }

@@ -107,22 +107,3 @@ func TestManagersThatANodeInformsKeepTheirOperators(t *testing.T) {
 		c.eventually("the viewer is served", func() bool { return c.connectAs(viewer) == nil })
 	})
 }
-
-// The lists may be from a rehearsal's target, or from a cluster with another key.
-func TestOnlyManagersThatNobodyInformedTakeATargetsRevocations(t *testing.T) {
-	simulate(t, func(t *testing.T) {
-		c := startCluster(t, 1, 0, shortLease)
-		lost, kept := c.dialer(pki.Viewer), c.dialer(pki.Viewer)
-		listOf := func(key *pki.Authority, operator *rpc.Dialer) *pki.Revocations {
-			return key.Prove(new(pki.Revocations).Raised(pki.Numbered(operator.Credential.Identity().Serial)))
-		}
-		lists := []*pki.Revocations{listOf(c.SigningKey, lost), listOf(must(pki.NewAuthority())(t), kept)}
-		c.ok(c.RecallRevocations(t.Context(), lists))
-		c.ok(c.connectAs(lost))
-
-		c.loseManagersAndStore("restored", func() {})
-		c.ok(c.RecallRevocations(t.Context(), lists))
-		c.mentions(c.connectAs(lost), "has been revoked")
-		c.ok(c.connectAs(kept))
-	})
-}

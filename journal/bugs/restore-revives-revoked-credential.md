@@ -1,6 +1,6 @@
 # A restore of everything lets a revoked admin in
 
-This is fixed for a cluster with a continuous backup. An earlier fix was taken out again before it was released.
+This is fixed for operators and tokens in a cluster with a continuous backup. An earlier fix was taken out again before it was released.
 
 - **Found by:** a tester, which is a model.
 - **How it shows:** An admin is revoked after the managers' backup. The whole cluster is lost and restored, and that admin exports the program's records.
@@ -17,13 +17,12 @@ This is fixed for a cluster with a continuous backup. An earlier fix was taken o
   Both follow from documented procedures, so they were worse than this bug. No time was left to test a new design, and we removed the mechanism. A second `bootstrap` still
   [counts as a restore](refounded-managers-overlook-old-machine.md).
 - **Fix:** The revocation now survives, so nobody has to be refused on suspicion. Each shard's leader writes its list to the continuous backup's target, outside any chain, so neither `--at` nor the retention affects it.
-  `restore managers` finds the target in the managers' backup, and puts the entries that have the managers' proofs into the restored state. So they are in force before the first server or machine joins.
-  It refuses a restorer who has been revoked, since the managers would serve nobody. A target that it cannot read holds up nothing. `restore store TARGET` then gives the managers the lists.
+  `restore managers` finds the target in the managers' backup, and puts the operators and tokens that have the managers' proofs into the restored state. So they are in force before the first server or machine joins.
+  It refuses a restorer who has been revoked, since the managers would serve nobody. A target that it cannot read holds up nothing.
 - **Locking nobody out:** Only what an operator has revoked is ever refused. These three rules keep that so.
   - `restore managers` reads only a target with the label of the backup's own store, since a rehearsal's may have the same path.
-  - Managers take the lists of `restore store` only if their last restore found no store to inform them. So a rehearsal's target revokes nobody in a cluster that has lost nothing.
-  - Those late lists leave out machines and store servers. One that has joined since the restore has the generation of its revoked namesake, and would be shut out with it.
-    The managers log what they left out, so that a second restore does not read it from the target again.
+  - `restore store` takes no revocations from its target. It did at first, and [a rehearsal's then revoked real operators](refused-restore-revokes-real-operators.md).
+  - The names of machines and store servers are only printed. They were taken at first, which [shut out a new machine](second-restore-revokes-new-machine.md).
 - **Options that lost:** None was built.
 
   | Option | Why not |
@@ -35,9 +34,9 @@ This is fixed for a cluster with a continuous backup. An earlier fix was taken o
 - **What is left:**
   - With no continuous backup, nothing that survives knows of the revocation. The managers see the same bytes for a revoked operator and a rightful one, and can refuse both or neither.
     The same goes for a revocation in the last second, and for a target that only servers of v0.9.0 have written.
-  - If `restore managers` cannot read the target, revoked operators and tokens work until `restore store`, and revoked members until they are revoked again.
-    If that store is then restored from a file, a later restore of the managers can refuse a member that had taken a revoked name meanwhile. It joins again with an empty directory.
+  - If `restore managers` cannot read the target, or the managers' backup is from before `backup start`, revoked operators and tokens work until they are revoked again.
+  - A revoked machine or store server works until it is revoked again. No test shows this.
   - A rehearsal without `--forget-shards`, which the manual forbids, writes its own revocations to the real target.
-- **Tests:** `TestARestoreOfEverythingRefusesAnOperatorWhoWasRevokedSinceTheBackup`, `TestARestoreOfEverythingRefusesATokenThatWasRevokedSinceTheBackup` and `TestAMovedTargetRevokesOperatorsAndNoNewMachine` fail without the fix.
+- **Tests:** `TestARestoreOfEverythingRefusesAnOperatorWhoWasRevokedSinceTheBackup`, `TestARestoreOfEverythingRefusesATokenThatWasRevokedSinceTheBackup` and `TestALaterRestoreRevokesOperatorsAndNoNewMachine` fail without the fix.
   The first two used to have no continuous backup. Those forms remain as the expected failures `TestARestoreRefusesAnOperatorWhoseRevocationWasNeverBackedUp` and `TestARestoreRefusesATokenWhoseRevocationWasNeverBackedUp`.
-  `TestARehearsalRevokesNobody`, `TestOnlyManagersThatNobodyInformedTakeATargetsRevocations`, `TestManagersThatNobodyCanInformKeepTheirOperators` and `TestManagersThatANodeInformsKeepTheirOperators` guard against locking operators out.
+  `TestARehearsalRevokesNobody`, `TestARehearsalsTargetRevokesNobodyInARestoredCluster`, `TestManagersThatNobodyCanInformKeepTheirOperators` and `TestManagersThatANodeInformsKeepTheirOperators` guard against locking operators out.

@@ -10,9 +10,6 @@ import (
 // OpRevoke revokes the subjects, of which there may be none, and tells every manager and store.
 const OpRevoke = rpc.Op[[]pki.Subject, Revoked](40)
 
-// OpRecallRevocations gives the lists of a continuous backup to managers that were restored with no store to inform them. Others ignore them.
-const OpRecallRevocations = rpc.Op[[]*pki.Revocations, struct{}](43)
-
 // Revoked is the answer to OpRevoke.
 type Revoked struct {
 	// Missed names each manager and store that has not confirmed, with the cause.
@@ -26,9 +23,4 @@ type Revoked struct {
 // Revoke ends the access of the subjects, on open connections too.
 func (c *Client) Revoke(ctx context.Context, subjects ...pki.Subject) (Revoked, error) {
 	return call(ctx, c, OpRevoke, subjects)
-}
-
-// RecallRevocations sends OpRecallRevocations.
-func (c *Client) RecallRevocations(ctx context.Context, lists []*pki.Revocations) error {
-	return sendUpgraded(ctx, c, "a restore from a continuous backup", OpRecallRevocations, lists)
 }

@@ -22,8 +22,6 @@ const (
 	ReleaseKeys = records.Family[*control.Release]("release")
 	// RevokedKey makes revocations as durable as any decision, and puts them in backups.
 	RevokedKey = records.Key[*pki.Revocations]("revoked")
-	// RecalledKey has the lists that OpRecallRevocations has judged. What it left out must not return with a later restore.
-	RecalledKey = records.Key[*pki.Revocations]("revocations-recalled")
 )
 
 // A BackedUpBuild is the build that served when the managers were backed up. A restore deploys it again.

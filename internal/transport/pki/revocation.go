@@ -104,12 +104,12 @@ func (r *Revocations) Merge(other *Revocations) *Revocations {
 }
 
 // Without returns r without the subjects that drop chooses.
-func (r *Revocations) Without(drop func(_ Subject, count uint64) bool) *Revocations {
+func (r *Revocations) Without(drop func(Subject) bool) *Revocations {
 	if r == nil {
 		return nil
 	}
 	counts := maps.Clone(r.Counts)
-	maps.DeleteFunc(counts, drop)
+	maps.DeleteFunc(counts, func(s Subject, _ uint64) bool { return drop(s) })
 	return new(Revocations).Merge(&Revocations{Counts: counts, Proofs: r.Proofs})
 }
 
