@@ -41,6 +41,8 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [lease-apart](lease-apart.md) | Why a lease has a connection of its own, and what that does not cure |
 | [check-settings-and-cursors](check-settings-and-cursors.md) | A check of the fixes of settings, task IDs, schedules and cursors |
 | [check-moving-leads](check-moving-leads.md) | A check of the changes to commits, moves of leads and the store's bounds |
+| [check-leases-and-differences](check-leases-and-differences.md) | A check of the changes to leases, restart tokens, imports, revocations and the fetch |
+| [check-steadier-tests](check-steadier-tests.md) | Whether the tests that were made steadier are as strict as before |
 | [cases-for-v0.10](cases-for-v0.10.md) | Which outside cases are still wrong, and which a rule has outdated |
 | **The whole** | |
 | [short-manual](short-manual.md) | How the manual lost a third of its words while it gained seven features' pages |

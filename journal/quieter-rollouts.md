@@ -114,3 +114,21 @@ We expected the idle core to take 9 ms off the median, and it took 2. That gains
 Only a lower load, or fewer calls than [the least that fit](critical-layout.md#the-least-number), would shorten that.
 
 The old version's standby also begins on every machine in the same instant, 2 s after the cut. On seven machines, `perf` showed its collections and the node's reserve taking a fifth of a core for 0.1 s, and a tenth for 0.4 s more. That was not changed.
+
+## Against v0.9.0
+
+v0.9.0 and `b74e1c15` took turns on the whole rig, with `--steady 28 --rollout 48` and the seeds 531, 532 and 533. All six runs passed, and no request failed.
+
+| | v0.9.0 | new |
+| --- | --- | --- |
+| the cores' wait for their host, s | 49, 4, 5 | 4, 6, **297** |
+| steady booking p50, ms | 28, 25, 26 | 26, 25, 38 |
+| the p99 of the 20 s before | 45, 39, 41 | 42, 54, 62 |
+| **the p99 through the rollout** | 59, 48, 53 | 49, 46, 70 |
+| their ratio | 1.29, 1.22, 1.31 | 1.17, 0.86, 1.13 |
+| the rollout's worst second | 103, 76, 101 | 66, 67, 90 |
+| command to cut, s | 23, 23, 21 | 18, 17, 22 |
+| a quote's p99, and an invoice's, over the whole run | 45, 40, 40; 68, 61, 60 | 39, 42, 53; 62, 62, 88 |
+| the servers' CPU for a request, µs | 2,225, 2,135, 2,135 | 2,196, 2,151, 2,325 |
+
+The ratio, the worst second and the time to the cut are better on a quiet host. **The p99 through the rollout is at the edge of the old range, so no gain is shown there.** The second run's ratio is flattered by a slow spell before its deploy.
